@@ -16,7 +16,7 @@
 
 ## Open
 
-- The runs with elections were not traced. `overloadOfExtremelySlowProcessorsEndsNoTerm` is an expected failure.
+- The runs with elections had [another cause](forwards-overload-a-slow-leader.md).
 - The rest of those waits is an overload. In the CI run, 16 members saved 3,000 of 5,000 offered entries a second. Before this fix, ten processes on three cores saved 3,200 of 5,000 while the cores were 99% busy,
   no term ended, and a member waited 32 s. The check counts an entry's wait behind its own client's backlog, which then grows to the client's timeout of 30 s.
   That run also had 15 s without any receipt, which was not traced.

@@ -261,7 +261,7 @@ public final class Replica {
                 lottery::getWinner);
 
         pool = new BundlePool(context, estimator, tree, votes);
-        forwarder = new Forwarder(context, uplink, window, tree, votes, timeouts, pool);
+        forwarder = new Forwarder(context, estimator, uplink, window, tree, votes, timeouts, pool);
         proposer = new Proposer(
                 context,
                 timeouts,

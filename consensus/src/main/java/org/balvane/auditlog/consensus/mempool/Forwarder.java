@@ -18,6 +18,7 @@ import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -54,6 +55,7 @@ public final class Forwarder {
     }
 
     private final Context context;
+    private final NetworkEstimator estimator;
     private final Uplink uplink;
     private final BlockWindow blockWindow;
     private final BlockTree tree;
@@ -66,12 +68,18 @@ public final class Forwarder {
     private final List<Window> windows = List.of(new Window(), new Window());
 
     private final long[] weightByMember;
+    private final RecentMinimum recentInitialBytes = new RecentMinimum();
+
+    /** What the processors allow as the initial windows of all home nodes together. */
+    private long sharedInitialBytes = Limits.MAX_PAYLOAD_BYTES;
+
     private long totalWeight;
     private long servedMillis;
     private @Nullable Election election;
 
     public Forwarder(
             Context context,
+            NetworkEstimator estimator,
             Uplink uplink,
             BlockWindow blockWindow,
             BlockTree tree,
@@ -79,6 +87,7 @@ public final class Forwarder {
             Timeouts timeouts,
             BundlePool pool) {
         this.context = context;
+        this.estimator = estimator;
         this.uplink = uplink;
         this.blockWindow = blockWindow;
         this.tree = tree;
@@ -168,6 +177,7 @@ public final class Forwarder {
     public void tick() {
         long now = context.getTimeMillis();
         LedgerState tip = tree.getTipState(votes.getTerm());
+        updateSharedInitialBytes();
 
         queues.forEach((producer, queue) -> {
             long nextSequence = tip.getProducerState(producer).nextSequence();
@@ -377,10 +387,21 @@ public final class Forwarder {
     private long getInitialWindowBytes() {
         long periodMillis = blockWindow.getPeriodMillis();
         return 1
-                + Limits.MAX_PAYLOAD_BYTES
+                + sharedInitialBytes
                         * periodMillis
                         / Math.max(periodMillis, timeouts.getTransferMillis(Limits.MAX_PAYLOAD_BYTES) / 2)
                         / weightByMember.length;
+    }
+
+    /**
+     * The leader alone receives all forwards, so on saturated processors a full block of them would queue for seconds
+     * ahead of its votes. The followers are idle meanwhile, so their recent peak load counts
+     * (journal/forwards-overload-a-slow-leader.md).
+     */
+    private void updateSharedInitialBytes() {
+        double load = Math.max(1, estimator.getProcessorLoad());
+        sharedInitialBytes =
+                recentInitialBytes.addValue(context.getTimeMillis(), (long) (Limits.MAX_PAYLOAD_BYTES / (load * load)));
     }
 
     private long getResendMillis(ProducerQueue queue, long nextSequence) {

@@ -162,6 +162,11 @@ public final class NetworkEstimator {
         return medianLoopDelayMicros >= SATURATED_LOOP_DELAY_MICROS;
     }
 
+    /** Returns the median peer's loop delay as a multiple of that at which processors count as saturated. */
+    public double getProcessorLoad() {
+        return (double) medianLoopDelayMicros / SATURATED_LOOP_DELAY_MICROS;
+    }
+
     /** Returns how many of {@code members} claim saturated processors, a slow disk or a saturated link. */
     public long countResourceBound(MemberSet members) {
         return Arrays.stream(members.toArray())

@@ -3,8 +3,10 @@ package org.balvane.auditlog.testkit.simulator.sweep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +17,6 @@ final class SaturationSweepTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             # variant, members, link, rtt, loss, queue, load, skew
-            NARROW,     4,    25,   1, 0,   20, 4,   0
             NARROW,     4,    50, 300, 5,  250, 1.5, 1
             NARROW,     4, 10000,  20, 0,   50, 0.1, 1
             NARROW,     7,    50,  70, 2,   50, 0.9, 1
@@ -40,42 +41,22 @@ final class SaturationSweepTest {
             int queueMillis,
             double load,
             double skew) {
-        SweepResult result = SweepRun.runCase(
-                new SweepCase(
-                        variant, memberCount, linkMegabits, roundTripMillis, lossPercent, queueMillis, load, skew, 1),
-                new RunOptions());
-
-        assertThat(result.findFailures())
-                .as("%s%n%s", result, result.timeline())
-                .isEmpty();
+        for (long seed = 1; seed <= 3; seed++) {
+            assertEveryCriterion(new SweepCase(
+                    variant, memberCount, linkMegabits, roundTripMillis, lossPercent, queueMillis, load, skew, seed));
+        }
     }
 
-    /** The light members' p99 misses its limit with some seeds (docs/simulator.md), so their median is checked. */
     @ParameterizedTest
-    @CsvSource(textBlock = """
-            # link, rtt, loss, queue, load, skew, seed
-            25,   1, 0,  20, 4,   0, 3
-            50, 300, 5, 250, 1.5, 1, 2
-            50, 300, 5, 250, 1.5, 1, 3
-            """)
-    void fourMembersOnExtremeLinksMeetEveryCriterionButTheLightP99(
-            int linkMegabits,
-            int roundTripMillis,
-            double lossPercent,
-            int queueMillis,
-            double load,
-            double skew,
-            long seed) {
-        SweepResult result = SweepRun.runCase(
-                new SweepCase(
-                        Variant.NARROW, 4, linkMegabits, roundTripMillis, lossPercent, queueMillis, load, skew, seed),
-                new RunOptions());
+    @ValueSource(longs = {1, 3})
+    void fourMembersOnShallowQueuesMeetEveryCriterion(long seed) {
+        assertEveryCriterion(createShallowQueueCase(seed));
+    }
 
-        assertThat(result.findFailures())
-                .as("%s%n%s", result, result.timeline())
-                .isSubsetOf("light-p99");
-        assertThat(result.latencies().light().getPercentile(50))
-                .isLessThan(result.plan().getMaxLatencyMillis());
+    @Test
+    @ExpectedFailure(message = "Expecting empty but was: \\[\"(light-p99|throughput)\"]")
+    void fourMembersOnShallowQueuesKeepTheLightP99AndTheThroughput() {
+        LongStream.of(2, 4).forEach(seed -> assertEveryCriterion(createShallowQueueCase(seed)));
     }
 
     @Test
@@ -110,16 +91,43 @@ final class SaturationSweepTest {
     /** The load is below the capacity, but the votes of ten blocks a second are not. */
     @Test
     void slowProcessorsCarryALightLoadWithoutAGrowingDelay() {
-        SweepResult result = runOnSlowProcessors(0.03);
+        SweepResult result = runOnSlowProcessors(0.03, 1);
 
         assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99");
         assertThat(result.latencies().all().getPercentile(99)).as("%s", result).isLessThan(3000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.02, 1", "0.02, 2", "0.02, 3", "0.015, 1"})
+    void forwardsDoNotOverloadALeaderWithSlowProcessors(double processorSpeed, long seed) {
+        SweepResult result = runOnSlowProcessors(processorSpeed, seed);
+
+        assertThat(result.findFailures()).as("%s", result).doesNotContain("term-changes");
+    }
+
     @Test
     @ExpectedFailure(message = "term-changes")
     void overloadOfExtremelySlowProcessorsEndsNoTerm() {
-        assertThat(runOnSlowProcessors(0.015).findFailures()).doesNotContain("term-changes");
+        for (long seed = 1; seed <= 8; seed++) {
+            assertThat(runOnSlowProcessors(0.015, seed).findFailures()).doesNotContain("term-changes");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "elections against the throttling leader")
+    void throttlingLeaderIsReplacedOnSaturatedProcessors() {
+        RunOptions options = createShortRun(10);
+        options.entriesPerSecond = 2000;
+        options.processorSpeed = 0.04;
+        options.fault = Fault.LEADER_LIES;
+        options.lies = Set.of(Lie.THROTTLE, Lie.DELAY_BLOCKS);
+
+        for (long seed = 1; seed <= 16; seed++) {
+            assertThat(SweepRun.runCase(new SweepCase(Variant.PROCESSOR, 4, 100, 70, 0, 70, 1.5, 1, seed), options)
+                            .electionCount())
+                    .as("elections against the throttling leader")
+                    .isPositive();
+        }
     }
 
     /** The narrowing loses a second of the busiest member's forwards, which the leader must request in several parts. */
@@ -238,11 +246,23 @@ final class SaturationSweepTest {
         assertThat(result.electionCount()).as("elections of %s", result).isZero();
     }
 
-    private static SweepResult runOnSlowProcessors(double processorSpeed) {
+    private static SweepResult runOnSlowProcessors(double processorSpeed, long seed) {
         RunOptions options = createShortRun(12);
         options.entriesPerSecond = 1000;
         options.processorSpeed = processorSpeed;
-        return SweepRun.runCase(new SweepCase(Variant.PROCESSOR, 16, 100, 70, 2, 70, 1.5, 1, 1), options);
+        return SweepRun.runCase(new SweepCase(Variant.PROCESSOR, 16, 100, 70, 2, 70, 1.5, 1, seed), options);
+    }
+
+    private static SweepCase createShallowQueueCase(long seed) {
+        return new SweepCase(Variant.NARROW, 4, 25, 1, 0, 20, 4, 0, seed);
+    }
+
+    private static void assertEveryCriterion(SweepCase parameters) {
+        SweepResult result = SweepRun.runCase(parameters, new RunOptions());
+
+        assertThat(result.findFailures())
+                .as("%s%n%s", result, result.timeline())
+                .isEmpty();
     }
 
     private static void assertNoFailure(SweepCase parameters) {
