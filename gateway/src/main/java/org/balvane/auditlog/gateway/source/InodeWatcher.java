@@ -26,6 +26,7 @@ final class InodeWatcher {
 
     private @Nullable Inotify inotify;
     private long lastReadNanos;
+    private long stallCount;
 
     InodeWatcher(Supervisor supervisor, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -79,12 +80,23 @@ final class InodeWatcher {
         recordEvents().forEach(InodeWatch::sampleSize);
     }
 
+    /** Returns a number that increases after each stall, also one that has just ended. */
+    long countStalls() {
+        deliverEvents();
+        synchronized (this) {
+            return stallCount;
+        }
+    }
+
     /** Returns the watches whose file was written. */
     private synchronized Set<InodeWatch> recordEvents() {
         long startNanos = nanoClock.getAsLong();
         List<Inotify.Event> events = inotify == null ? List.of() : inotify.readEvents();
         boolean isAfterStall = nanoClock.getAsLong() - lastReadNanos > MAX_READ_INTERVAL.toNanos();
         lastReadNanos = startNanos;
+        if (isAfterStall && inotify != null) {
+            stallCount++;
+        }
         Set<InodeWatch> written = new HashSet<>();
         boolean isAfterDirectoryEvent = false;
         for (Inotify.Event event : events) {

@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway.source;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class ScanHistory {
     private final SourceContext context;
     private final String source;
     private SourceDirectory.@Nullable Scan previous;
+    private long previousStallCount;
 
     ScanHistory(SourceContext context, String source) {
         this.context = context;
@@ -21,7 +23,10 @@ final class ScanHistory {
 
     /** {@code hasGapEntry} is true if a gap entry already covers the period before {@code scan}. */
     void recordScan(SourceDirectory.Scan scan, boolean hasGapEntry, boolean hasMissedFile) throws InterruptedException {
-        if (previous != null && !hasGapEntry && (hasMissedFile || mayHideRecords(previous, scan))) {
+        long stallCount = context.inodeWatcher().countStalls();
+        boolean wasPaused = stallCount != previousStallCount;
+        previousStallCount = stallCount;
+        if (previous != null && !hasGapEntry && (hasMissedFile || mayHideRecords(previous, scan, wasPaused))) {
             new SourceBatch(context, source)
                     .addGap(
                             Cause.NOT_WATCHING,
@@ -33,7 +38,7 @@ final class ScanHistory {
     }
 
     /** Fingerprints show neither a file that was created and deleted, nor a truncation to the size of {@code before}. */
-    private static boolean mayHideRecords(SourceDirectory.Scan before, SourceDirectory.Scan after) {
+    private static boolean mayHideRecords(SourceDirectory.Scan before, SourceDirectory.Scan after, boolean wasPaused) {
         Map<FileListing.Identity, FileListing> earlierListings =
                 before.files().stream().collect(Collectors.toMap(FileListing::identity, listing -> listing));
         boolean isStall = System.currentTimeMillis() - before.startMillis() > MAX_SCAN_INTERVAL.toMillis();
@@ -41,7 +46,7 @@ final class ScanHistory {
                 || after.files().stream().anyMatch(listing -> {
                     FileListing earlier = earlierListings.get(listing.identity());
                     if (earlier == null) {
-                        return isStall;
+                        return isStall || (listing.isSelected() && hasUnsampledWrites(listing, before, wasPaused));
                     }
                     return isStall
                             ? earlier.changeNanos() != listing.changeNanos()
@@ -50,5 +55,15 @@ final class ScanHistory {
                                     && listing.size() == 0
                                     && listing.modifiedTime().compareTo(earlier.modifiedTime()) > 0;
                 });
+    }
+
+    /** A new file has no size samples. Returns whether it was written after {@code before} in a pause, or for longer than samples may be apart. */
+    private static boolean hasUnsampledWrites(FileListing listing, SourceDirectory.Scan before, boolean wasPaused) {
+        long birthMillis = TimeUnit.NANOSECONDS.toMillis(listing.birthNanos());
+        long writeMillis = listing.modifiedTime().toMillis();
+        return wasPaused
+                ? writeMillis >= before.startMillis()
+                : birthMillis >= before.startMillis()
+                        && writeMillis - birthMillis > InodeWatcher.MAX_READ_INTERVAL.toMillis();
     }
 }

@@ -314,6 +314,27 @@ class FileRecordsIT {
                 .hasSizeGreaterThan(gapCount);
     }
 
+    /** The pause is shorter than the 2 s after which any new file causes a gap entry. */
+    @Test
+    void reportsANewFileThatIsOverwrittenDuringAPause() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        source.appendText("a.log", "one\n");
+        gateway.expectEntries(source.name(), List.of("one"));
+        int gapCount = gateway.readGapCauses(source.name()).size();
+
+        gateway.sendSignal("STOP");
+        try {
+            // The threads of a process stop asynchronously.
+            Thread.sleep(Duration.ofSeconds(1));
+            Files.writeString(source.appendText("b.log", "lost\n"), "two\n");
+        } finally {
+            gateway.sendSignal("CONT");
+        }
+
+        gateway.expectEntries(source.name(), List.of("one", "two"));
+        assertThat(gateway.readGapCauses(source.name())).hasSizeGreaterThan(gapCount);
+    }
+
     @Test
     void opensFilesWhileItCannotSeal() throws Exception {
         FollowedSource source = pool.takeSource("lines");
