@@ -258,6 +258,21 @@ public final class AuditLogClient implements AutoCloseable {
         return receipts;
     }
 
+    /**
+     * Returns whether a node claims to know the index of the entry of {@code producer} at {@code sequence}, without which it can give
+     * no receipt. As with {@link #findReceipts}, the caller must know that the log holds that entry.
+     */
+    public boolean isEntryIndexed(int shard, ProducerId producer, long sequence)
+            throws IOException, VerificationException, InterruptedException {
+        Request request = new Request.FindLeaf(VerifiedState.getTreeSize(fetchCheckpoint(shard)), producer, sequence);
+        try (QuerySession session = new QuerySession(getShard(shard), null)) {
+            var _ = session.run(connection -> session.await(connection.call(request, Response.LeafIndex.class)));
+            return true;
+        } catch (PrunedException _) {
+            return false;
+        }
+    }
+
     /** Returns the entry of {@code producer} at {@code sequence}. As with {@link #findReceipts}, the caller must know that the log holds it. */
     public LogEntry findEntry(int shard, ProducerId producer, long sequence)
             throws IOException, VerificationException, InterruptedException {

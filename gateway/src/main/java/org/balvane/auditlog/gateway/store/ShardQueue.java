@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -83,11 +84,15 @@ final class ShardQueue {
     /** Used by the delivery thread only: completes once the result of every sent entry is handled. */
     private CompletableFuture<Void> lastQueued = CompletableFuture.completedFuture(null);
 
+    /** Set by {@link #abandonUnprovableNumbering} before it closes the producer. */
+    private final AtomicBoolean isNumberingAbandoned = new AtomicBoolean();
+
     private volatile Supplier<String> problemDescription = () -> "";
 
     // Guarded by this.
     private final Map<Long, CompletableFuture<Receipt>> waitersByNumber = new HashMap<>();
     private @Nullable Progress progress;
+    private @Nullable Producer activeProducer;
     private @Nullable Throwable failure;
     private @Nullable DeliveryRejection rejection;
     private long savedEnd;
@@ -236,7 +241,7 @@ final class ShardQueue {
                 problem = Objects.requireNonNullElse(e.getCause(), e);
             }
             // A conflict proves that no remaining entry can be included under its number, so new numbers are safe.
-            if (hasReason(problem, AppendException.Reason.CONFLICT)) {
+            if (hasReason(problem, AppendException.Reason.CONFLICT) || isNumberingAbandoned.getAndSet(false)) {
                 isSuperseded = true;
             }
             if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.REJECTED) {
@@ -255,6 +260,48 @@ final class ShardQueue {
     /** Runs beside the delivery, which need not wait for its queries. */
     void checkForRollback() throws InterruptedException {
         new RollbackCheck(database, client, stream, earlierProducers, spool, shard).checkProducers(numberedTag.join());
+    }
+
+    /**
+     * Ends a stall in which the log has taken the number of the first waiting entry, but every node has dropped that part of its index.
+     * No receipt can ever come, so the entries are saved again under new numbers, with a gap entry.
+     */
+    void abandonUnprovableNumbering() throws InterruptedException {
+        Progress stalled;
+        Producer producer;
+        synchronized (this) {
+            stalled = progress;
+            producer = activeProducer;
+            if (stalled == null
+                    || producer == null
+                    || rejection != null
+                    || findStall().isEmpty()) {
+                return;
+            }
+        }
+        long sequence = stalled.state().nextSequence();
+        try {
+            if (stream.fetchState(shard, stalled.producer()).get().nextSequence() <= sequence
+                    || client.isEntryIndexed(shard, stalled.producer(), sequence)) {
+                return;
+            }
+        } catch (IOException | VerificationException | ExecutionException e) {
+            LOG.debug("Shard {}: cannot check the stall of producer {}", shard, stalled.producer(), e);
+            return;
+        }
+        database.recordDiscontinuity();
+        synchronized (this) {
+            if (!stalled.equals(progress) || !producer.equals(activeProducer)) {
+                return;
+            }
+            isNumberingAbandoned.set(true);
+        }
+        LOG.error(
+                "Shard {}: no node can prove sequence {} of producer {} any more, so its waiting entries are saved again",
+                shard,
+                sequence,
+                stalled.producer());
+        producer.close();
     }
 
     private void recordRejection(DeliveryRejection newRejection) {
@@ -560,6 +607,9 @@ final class ShardQueue {
             throws InterruptedException {
         try (Producer producer = source.openProducer(shard, start.state())) {
             problemDescription = producer::describeLastProblem;
+            synchronized (this) {
+                activeProducer = producer;
+            }
             for (long number = start.next().number(); number < endNumber && awaitSendable(number); number++) {
                 send(producer, getPosition(number));
             }
@@ -573,6 +623,7 @@ final class ShardQueue {
             while (unresolvedCount > 0) {
                 wait();
             }
+            activeProducer = null;
             Throwable cause = failure;
             failure = null;
             return cause;

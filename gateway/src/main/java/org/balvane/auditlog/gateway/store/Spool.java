@@ -117,6 +117,7 @@ public final class Spool {
         }
         supervisor.startDraining("spool-" + spool, submissions, this::writeSubmissions);
         supervisor.startDraining("spool-" + spool + "-sync", unsynced, this::syncBatches);
+        supervisor.start("spool-" + spool + "-history", this::checkStalledQueuesForever);
         supervisor.start("spool-" + spool + "-stalls", this::logStallsForever);
     }
 
@@ -355,6 +356,15 @@ public final class Spool {
                 completion.run();
             };
         });
+    }
+
+    private void checkStalledQueuesForever() throws InterruptedException {
+        while (true) {
+            Thread.sleep(STALL_LIMIT.dividedBy(2));
+            for (ShardQueue queue : shards) {
+                queue.abandonUnprovableNumbering();
+            }
+        }
     }
 
     private void logStallsForever() throws InterruptedException {

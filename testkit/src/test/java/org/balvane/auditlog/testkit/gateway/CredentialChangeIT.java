@@ -216,6 +216,29 @@ final class CredentialChangeIT {
         }
     }
 
+    @Test
+    void continuesIfTheEntriesWithoutAReceiptHaveExpired() throws Exception {
+        deliverAsEarlierProducer();
+        Pruning.archiveAllNodes(cluster, root, 3);
+        Auditlog.runSuccessfully(
+                "append",
+                "--client",
+                cluster.getDirectory().getMember(1).getClientFile(),
+                "--key",
+                "other",
+                "--receipts",
+                root.resolve("receipts.jsonl"),
+                Files.writeString(root.resolve("input.txt"), "other\n"));
+        Pruning.expireAllNodes(cluster, root, 3);
+
+        try (GatewayProcess restarted = new GatewayProcess(cluster, 0, "data_directory = 'copy'").start()) {
+            waitUntil("a new entry is saved", () -> postBatch(restarted, "d").statusCode() == 200);
+
+            assertThat(readIndexes(postBatch(restarted, "b\nc"))).hasSize(2);
+            assertThat(restarted.readLog()).contains("store_lost");
+        }
+    }
+
     /** A gateway compares its store with the log before it sends a new entry, so the result has any warning about that. */
     private String saveEntryAndReadLog(Path clientFile, String dataDirectory, String text) throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(

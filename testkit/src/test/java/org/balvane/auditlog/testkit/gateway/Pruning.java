@@ -5,6 +5,7 @@ import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
 
@@ -12,8 +13,57 @@ import org.balvane.auditlog.testkit.Auditlog;
 final class Pruning {
     private Pruning() {}
 
+    private interface ArchiveStep {
+        void run(Path genesis, Path archive, MemberDirectory member) throws Exception;
+    }
+
     /** Waits for {@code entryCount} entries, moves them to archives in {@code directory}, and restarts the nodes. */
     static void pruneAllNodes(LocalCluster cluster, Path directory, int entryCount) throws Exception {
+        archiveAllNodes(
+                cluster,
+                directory,
+                entryCount,
+                (genesis, archive, member) -> pruneNode(genesis, archive, member, entryCount));
+    }
+
+    /** Ends a segment after {@code entryCount} entries. */
+    static void archiveAllNodes(LocalCluster cluster, Path directory, int entryCount) throws Exception {
+        archiveAllNodes(cluster, directory, entryCount, (_, _, _) -> {});
+    }
+
+    /** Deletes the segments before {@code endIndex}, with their indexes. One more entry must follow them. */
+    static void expireAllNodes(LocalCluster cluster, Path directory, int endIndex) throws Exception {
+        archiveAllNodes(cluster, directory, endIndex + 1, (genesis, archive, member) -> {
+            Auditlog.runSuccessfully(
+                    "expire",
+                    "--genesis",
+                    genesis,
+                    "--archive",
+                    archive,
+                    "--directory",
+                    member.path(),
+                    "--shard=0",
+                    "--before-index",
+                    endIndex,
+                    "--delete");
+            pruneNode(genesis, archive, member, endIndex);
+        });
+    }
+
+    private static void pruneNode(Path genesis, Path archive, MemberDirectory member, int endIndex) throws Exception {
+        Auditlog.runSuccessfully(
+                "prune",
+                "--genesis",
+                genesis,
+                "--archive",
+                archive,
+                "--before-index",
+                endIndex,
+                member.getDataDirectory(0));
+    }
+
+    private static void archiveAllNodes(LocalCluster cluster, Path directory, int entryCount, ArchiveStep nextStep)
+            throws Exception {
         for (NodeId node : cluster.getNodes()) {
             waitUntil(
                     node + " has every entry",
@@ -23,10 +73,9 @@ final class Pruning {
         for (NodeId node : cluster.getNodes()) {
             Path genesis = cluster.getDirectory().getGenesisFile();
             Path archive = directory.resolve("archive-" + node.member());
-            Path data = cluster.getDirectory().getMember(node.member()).getDataDirectory(0);
-            Auditlog.runSuccessfully("archive", "--genesis", genesis, "--archive", archive, data);
-            Auditlog.runSuccessfully(
-                    "prune", "--genesis", genesis, "--archive", archive, "--before-index", entryCount, data);
+            MemberDirectory member = cluster.getDirectory().getMember(node.member());
+            Auditlog.runSuccessfully("archive", "--genesis", genesis, "--archive", archive, member.getDataDirectory(0));
+            nextStep.run(genesis, archive, member);
         }
         cluster.start(cluster.getNodes());
         cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
