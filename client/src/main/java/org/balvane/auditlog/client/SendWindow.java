@@ -32,6 +32,9 @@ final class SendWindow {
     /** With a lower factor, producers that share a queue take it for latency sooner. */
     private static final int CONCLUSIVE_DECREASE_FACTOR = 3;
 
+    /** A delay that falls by less than this share has stayed. If one of two equal producers decreases, their queue falls by a third. */
+    private static final double DELAY_TOLERANCE = 0.25;
+
     /** {@code limitBytes} is the highest limit since receipts became late. */
     private record LateReceipt(long outstandingBytes, long delayMillis, long limitBytes) {}
 
@@ -52,6 +55,9 @@ final class SendWindow {
 
     /** The limit that {@link #shrink} has replaced since the last checkpoint, or 0. */
     private long limitBeforeStallBytes;
+
+    /** Up to this limit, every bundle that is saved in time since its last transmission undoes {@link #shrink} by its length. */
+    private long recoveryLimitBytes;
 
     /** The most bytes that were outstanding since the last checkpoint. */
     private long peakSentBytes;
@@ -147,7 +153,7 @@ final class SendWindow {
             // A resent bundle may be saved already, so its true delay lies between these two.
             long totalDelayMillis = now - signed.signedMillis;
             updateBaseDelay(signed, totalDelayMillis);
-            undoIneffectiveDecrease(signed.precedingBytes + length, totalDelayMillis);
+            undoIneffectiveDecrease(signed, totalDelayMillis);
             adjustLimit(signed, delayMillis, totalDelayMillis);
             sentBytes -= length;
         }
@@ -164,10 +170,12 @@ final class SendWindow {
             sentBytes -= sent.removeLast().bundle.getEncodedLength();
         }
         limitBytes = Math.max(MIN_LIMIT_BYTES, sentBytes * 3 / 4);
+        recoveryLimitBytes = 0;
     }
 
     /** Halves what is sent to the next node, since a stall may be overload, which resending would make worse. */
     void shrink() {
+        recoveryLimitBytes = Math.max(recoveryLimitBytes, Math.min(limitBytes, 2 * sentBytes));
         limitBeforeStallBytes = Math.max(limitBeforeStallBytes, limitBytes);
         limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, sentBytes) / 2);
     }
@@ -192,18 +200,21 @@ final class SendWindow {
     }
 
     /** A delay that stays while the outstanding bytes fall is the shard's latency, so it becomes the base and the limit returns. */
-    private void undoIneffectiveDecrease(long outstandingBytes, long delayMillis) {
+    private void undoIneffectiveDecrease(SignedBundle signed, long delayMillis) {
+        long outstandingBytes = signed.precedingBytes + signed.bundle.getEncodedLength();
+        // The delay of such a bundle includes a stall, so later ones are faster whatever is outstanding.
+        boolean wasStalled = signed.sentMillis - signed.signedMillis > getTargetDelayMillis();
         LateReceipt late = largestLateReceipt;
         if (late != null
                 && outstandingBytes * CONCLUSIVE_DECREASE_FACTOR <= late.outstandingBytes()
-                && delayMillis >= late.delayMillis()) {
+                && delayMillis >= (1 - DELAY_TOLERANCE) * late.delayMillis()) {
             baseDelayMillis = delayMillis;
             long sameRateBytes = late.outstandingBytes() * delayMillis / late.delayMillis();
             limitBytes = Math.max(limitBytes, Math.min(late.limitBytes(), MAX_GROWTH_AFTER_PAUSE * sameRateBytes));
         }
         if (delayMillis <= getTargetDelayMillis()) {
             largestLateReceipt = null;
-        } else if (late == null || outstandingBytes >= late.outstandingBytes()) {
+        } else if (!wasStalled && (late == null || outstandingBytes >= late.outstandingBytes())) {
             largestLateReceipt = new LateReceipt(
                     outstandingBytes, delayMillis, Math.max(limitBytes, late == null ? 0 : late.limitBytes()));
         }
@@ -219,6 +230,9 @@ final class SendWindow {
         long changeBytes = Math.min(savedBytes, savedBytes * targetMillis / estimateMillis - savedBytes);
         if (changeBytes < 0) {
             limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, 2 * sentBytes) + changeBytes);
+            recoveryLimitBytes = 0;
+        } else if (limitBytes < recoveryLimitBytes) {
+            limitBytes = Math.min(recoveryLimitBytes, limitBytes + savedBytes);
         } else if (limitBytes < Math.max(INITIAL_LIMIT_BYTES, 2 * sentBytes)) {
             limitBytes += changeBytes;
         }

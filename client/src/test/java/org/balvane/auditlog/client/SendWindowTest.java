@@ -2,7 +2,6 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +51,26 @@ final class SendWindowTest {
         assertThat(model.maxEntryWaitMillis).as("longest wait of an entry").isLessThan(RESUME_LIMIT_MILLIS);
     }
 
+    /** The latency rises in steps too short for a pause, and the first late bundles are a little slower than later ones. */
+    @ParameterizedTest
+    @CsvSource({"2500, 0", "1780, 3000"})
+    void producerKeepsItsRateWhenTheLatencyRisesSuddenly(long peakLatencyMillis, long stallMillis) {
+        SendWindowModel model = startModel(1, 300);
+        while (model.latencyMillis < peakLatencyMillis) {
+            model.latencyMillis = Math.min(peakLatencyMillis, model.latencyMillis + 400);
+            model.run(80);
+        }
+        long usualBytesPerSecond = model.bytesPerSecond;
+        model.bytesPerSecond = 0;
+        model.run(stallMillis);
+        model.bytesPerSecond = usualBytesPerSecond;
+        model.latencyMillis -= 60;
+
+        model.run(30_000);
+
+        assertThat(model.maxEntryWaitMillis).as("longest wait of an entry").isLessThan(RESUME_LIMIT_MILLIS);
+    }
+
     /** Returns the longest wait of an entry if a shard with a latency of 1,780 ms takes none of the producer's bundles for 8 s. */
     private static long measureWaitWithDelayedForwarding(int entriesPerSecond) {
         SendWindowModel model = startModel(1, entriesPerSecond);
@@ -73,9 +92,8 @@ final class SendWindowTest {
         assertThat(measureWaitWithDelayedForwarding(10)).isLessThan(RESUME_LIMIT_MILLIS);
     }
 
-    /** Each stall timeout halves the window, which then regrows over several round trips (journal/delayed-leader-stalls-a-busy-client.md). */
+    /** Each stall timeout halves the window (journal/delayed-leader-stalls-a-busy-client.md). */
     @Test
-    @ExpectedFailure(message = "(?s).*longest wait of an entry.*")
     void busyProducerResumesAfterDelayedForwarding() {
         assertThat(measureWaitWithDelayedForwarding(300))
                 .as("longest wait of an entry")

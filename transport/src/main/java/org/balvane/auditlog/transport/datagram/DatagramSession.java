@@ -22,6 +22,9 @@ public final class DatagramSession {
     public static final int MAX_CONTENT_LENGTH = FragmentHeader.MAX_BATCH_LENGTH - BATCH_OVERHEAD;
     private static final int MAX_MESSAGE_COUNT = 128;
 
+    /** Only a single message makes a batch longer, since the longest batches have room for less parity. */
+    private static final int MAX_COMBINED_LENGTH = 256 * 1024 - BATCH_OVERHEAD;
+
     // Feedback travels with other traffic, and alone once this much is unacknowledged.
     public static final int FEEDBACK_BATCH_COUNT = 16;
     public static final int FEEDBACK_BYTES = 128 * 1024;
@@ -82,6 +85,11 @@ public final class DatagramSession {
         this.reassembler = new Reassembler(counters);
     }
 
+    /** Returns whether a message of {@code length} must not join a batch whose messages have {@code pendingLength}. */
+    public static boolean needsNewBatch(int pendingLength, int length) {
+        return pendingLength > 0 && pendingLength + length > MAX_COMBINED_LENGTH;
+    }
+
     /** Returns whether probes have confirmed the path and its circuit breaker has not tripped. */
     public boolean isOpen() {
         return path.isOpen();
@@ -101,7 +109,7 @@ public final class DatagramSession {
             counters.add(Counter.FALLBACK_MESSAGES, 1);
             return false;
         }
-        if (pendingLength + length > MAX_CONTENT_LENGTH || pendingMessages.size() == MAX_MESSAGE_COUNT) {
+        if (needsNewBatch(pendingLength, length) || pendingMessages.size() == MAX_MESSAGE_COUNT) {
             flushMessages();
         }
         pendingMessages.add(message);

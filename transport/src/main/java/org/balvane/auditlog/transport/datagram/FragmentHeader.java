@@ -2,6 +2,7 @@ package org.balvane.auditlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.coding.ReedSolomon;
 
 /**
@@ -14,12 +15,19 @@ import org.balvane.auditlog.format.coding.ReedSolomon;
 public record FragmentHeader(int sender, long token, int batchNumber, int batchLength, int dataCount, int index) {
     static final int VERSION = 1;
     public static final int LENGTH = 19;
-    static final int MAX_BATCH_LENGTH = 256 * 1024;
 
-    /** Bounds the receiver's decoding work. With the 217 data fragments of the smallest MTU it fits the code's 256. */
-    static final int MAX_PARITY_COUNT = 32;
+    /** Holds a forwarded bundle with the largest entry, for which TCP needs seconds on a long, lossy path. */
+    static final int MAX_BATCH_LENGTH = Limits.MAX_SEALED_ENTRY_BYTES + 2048;
 
-    private static final int MAX_DATA_COUNT = ReedSolomon.MAX_CHUNK_COUNT - MAX_PARITY_COUNT;
+    private static final int MAX_DATA_COUNT = Math.ceilDiv(MAX_BATCH_LENGTH, MtuSearch.BASE_LENGTH - LENGTH);
+
+    /** Bounds the receiver's decoding work. */
+    private static final int MAX_PARITY_COUNT = 32;
+
+    /** Returns the most parity fragments of a batch with {@code dataCount} data fragments. */
+    static int getMaxParityCount(int dataCount) {
+        return Math.min(MAX_PARITY_COUNT, ReedSolomon.MAX_CHUNK_COUNT - dataCount);
+    }
 
     /** Reads the header of {@code datagram} and checks it against the datagram's length. */
     static FragmentHeader readFrom(ByteBuf datagram) {
@@ -34,7 +42,8 @@ public record FragmentHeader(int sender, long token, int batchNumber, int batchL
                         "batch length", datagram.readUnsignedMedium(), BatchCipher.TAG_LENGTH + 1, MAX_BATCH_LENGTH),
                 FormatException.checkRange("data fragment count", datagram.readUnsignedByte(), 1, MAX_DATA_COUNT),
                 datagram.readUnsignedByte());
-        FormatException.checkRange("fragment index", header.index, 0, header.dataCount + MAX_PARITY_COUNT - 1);
+        FormatException.checkRange(
+                "fragment index", header.index, 0, header.dataCount + getMaxParityCount(header.dataCount) - 1);
         FormatException.checkRange(
                 "fragment length", datagram.readableBytes(), header.getFragmentLength(), header.getFragmentLength());
         return header;

@@ -43,7 +43,7 @@ public enum Protection {
         double term = Math.pow(1 - lossRate, dataCount);
         double lossProbability = 1 - term;
         int parityCount = 0;
-        while (lossProbability > maxLossProbability && parityCount < FragmentHeader.MAX_PARITY_COUNT) {
+        while (lossProbability > maxLossProbability && parityCount < FragmentHeader.getMaxParityCount(dataCount)) {
             parityCount++;
             term *= lossRate * (dataCount + parityCount - 1) / parityCount;
             lossProbability -= term;

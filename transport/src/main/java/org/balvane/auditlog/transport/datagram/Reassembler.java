@@ -68,7 +68,7 @@ final class Reassembler {
         PartialBatch(FragmentHeader first) {
             this.first = first;
             this.data = ReedSolomon.createBuffer(first.batchLength(), first.dataCount());
-            this.fragments = new Bytes[first.dataCount() + FragmentHeader.MAX_PARITY_COUNT];
+            this.fragments = new Bytes[first.dataCount() + FragmentHeader.getMaxParityCount(first.dataCount())];
         }
 
         @Nullable

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.transport.TestNetwork.createRandomBytes;
 import static org.balvane.auditlog.transport.TestNetwork.takeNext;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.unix.Socket;
 import java.io.File;
@@ -20,7 +21,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Mutations;
@@ -41,6 +41,11 @@ import org.junit.jupiter.api.condition.OS;
 /** Member 0 sends to member 1 through proxies; the datagrams of that direction pass {@link #udpProxy}'s filter. */
 class DatagramPathTest {
     private static final int ETHERNET_DATAGRAM_LENGTH = 1472;
+    private static final int BASE_DATAGRAM_LENGTH = 1200;
+
+    /** Exceeds the fixed fields of a bundle and its message, with a client certificate. */
+    private static final int MAX_FORWARD_OVERHEAD_BYTES = 512;
+
     private static final int SOL_SOCKET = 1;
     private static final int SO_NO_CHECK = 11;
 
@@ -94,14 +99,37 @@ class DatagramPathTest {
 
     /** With 400 ms of delay and 2% loss, TCP takes seconds for it (journal/delayed-leader-stalls-a-busy-client.md). */
     @Test
-    @ExpectedFailure(message = "(?s).*messages that fell back to TCP.*")
     void forwardsTheLargestEntryAsDatagrams() throws Exception {
-        Bytes message = createRandomBytes(Limits.MAX_ENTRY_BYTES);
+        assertLargestEntryArrivesAsDatagrams();
+    }
+
+    @Test
+    void repairsTheLargestEntryInDatagramsOfTheBaseLength() throws Exception {
+        setFilter(_ -> List.of());
+        sender.send(1, TrafficClass.VOTE, createRandomBytes(1));
+        waitForPath(sender, false);
+        AtomicInteger dataCount = new AtomicInteger();
+        setFilter(datagram -> datagram.length() > BASE_DATAGRAM_LENGTH
+                        || (datagram.length() < BASE_DATAGRAM_LENGTH && dataCount.incrementAndGet() == 100)
+                ? List.of()
+                : List.of(datagram));
+        waitForPath(sender, true);
+
+        assertLargestEntryArrivesAsDatagrams();
+
+        assertThat(receiver.getCount(Counter.REPAIRED_BATCHES)).isOne();
+    }
+
+    private void assertLargestEntryArrivesAsDatagrams() throws Exception {
+        assumeTrue(udpProxy.getReceiveBufferBytes() >= 1 << 20, "net.core.rmem_max is too small for the batch");
+        long fallbackCount = sender.getCount(Counter.FALLBACK_MESSAGES);
+        Bytes message =
+                createRandomBytes(Limits.MAX_SEALED_ENTRY_BYTES + Limits.MAX_KEY_BYTES + MAX_FORWARD_OVERHEAD_BYTES);
         sender.send(1, TrafficClass.FORWARD, message);
         assertThat(takeNext(receiver.messages).message()).isEqualTo(message);
         assertThat(sender.getCount(Counter.FALLBACK_MESSAGES))
                 .as("messages that fell back to TCP")
-                .isZero();
+                .isEqualTo(fallbackCount);
     }
 
     @Test

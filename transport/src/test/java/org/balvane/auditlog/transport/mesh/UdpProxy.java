@@ -32,6 +32,10 @@ final class UdpProxy implements AutoCloseable {
         });
     }
 
+    int getReceiveBufferBytes() throws IOException {
+        return socket.getReceiveBufferSize();
+    }
+
     @Override
     public void close() {
         socket.close();

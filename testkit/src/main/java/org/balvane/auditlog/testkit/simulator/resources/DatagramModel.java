@@ -60,7 +60,7 @@ public final class DatagramModel {
             route.model.getCounters().add(Counter.FALLBACK_MESSAGES, 1);
             return false;
         }
-        if (pendingLength + length > DatagramSession.MAX_CONTENT_LENGTH) {
+        if (DatagramSession.needsNewBatch(pendingLength, length)) {
             flushMessages();
         }
         pendingMessages.add(new PendingMessage(message, datagram));
