@@ -42,7 +42,7 @@ record PipeState(Path file, PipeStateLock lock) implements Closeable {
         }
         String prefix = "%016x-".formatted(InputJournal.computeDigest(input.computeStoredKey(), first));
         long contestedCount = -1;
-        for (Candidate candidate : findCandidates(directory, prefix, input)) {
+        for (Candidate candidate : findCandidates(directory, prefix, input.computeDigest(first), input)) {
             if (candidate.recordCount() < contestedCount) {
                 break;
             }
@@ -70,12 +70,12 @@ record PipeState(Path file, PipeStateLock lock) implements Closeable {
     }
 
     /** Returns the interrupted appends that {@code input} repeats, longest first. It may wait for the input, so it holds no lock. */
-    private static List<Candidate> findCandidates(Path directory, String prefix, EntrySource input) throws IOException {
+    private static List<Candidate> findCandidates(Path directory, String prefix, long firstDigest, EntrySource input) throws IOException {
         List<Candidate> candidates = new ArrayList<>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
             for (Path file : files) {
                 try {
-                    if (isUnfinished(file) && !PipeStateLock.hasConfirmedHolder(file) && isRepeatedBy(file, input)) {
+                    if (isUnfinished(file) && hasFirstRecord(file, prefix, firstDigest) && !PipeStateLock.hasConfirmedHolder(file) && isRepeatedBy(file, input)) {
                         candidates.add(new Candidate(file, countRecords(file)));
                     }
                 } catch (NoSuchFileException e) {
@@ -100,6 +100,21 @@ record PipeState(Path file, PipeStateLock lock) implements Closeable {
 
     private static boolean isUnfinished(Path file) {
         return Files.exists(new ResumeFiles(file).getMarker());
+    }
+
+    /** The file name covers the stored key, so only the journal identifies a run with another tag secret or {@code --plaintext}. */
+    private static boolean hasFirstRecord(Path file, String prefix, long firstDigest) throws IOException {
+        if (String.valueOf(file.getFileName()).startsWith(prefix)) {
+            return true;
+        }
+        Path journalFile = new ResumeFiles(file).getJournal();
+        // An earlier release that ran as root has left files that this user cannot open.
+        if (!Files.isWritable(journalFile)) {
+            return false;
+        }
+        try (InputJournal journal = InputJournal.open(journalFile)) {
+            return journal.getRecordCount() > 0 && journal.readDigest(0) == firstDigest;
+        }
     }
 
     private static long countRecords(Path file) throws IOException {

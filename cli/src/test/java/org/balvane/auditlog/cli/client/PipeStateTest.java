@@ -55,6 +55,18 @@ final class PipeStateTest {
     }
 
     @Test
+    void sealedRerunFindsTheStateOfAPlaintextAppend() throws IOException {
+        Path interrupted = interruptAppend("a\n");
+        SealingDirectory keys = new SealingDirectory(directory);
+        keys.createTagSecret();
+        keys.createKeys("member");
+
+        try (PipeState state = PipeState.acquire(directory, openSealed(keys))) {
+            assertThat(state.file()).isEqualTo(interrupted);
+        }
+    }
+
+    @Test
     void producerThatWaitsForEachReceiptContinues() throws IOException {
         Path interrupted = interruptAppend("one\ntwo\n");
         try (PipedOutputStream producer = new PipedOutputStream()) {
