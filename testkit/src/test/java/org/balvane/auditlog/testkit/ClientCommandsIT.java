@@ -573,6 +573,22 @@ final class ClientCommandsIT {
         assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
     }
 
+    /** Release 0.2.0 kept no journal. */
+    @Test
+    void appendWithoutAJournalContinuesAfterARotation() throws Exception {
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, List.of("a", "b"));
+        waitForReceipts(2);
+        process.destroyForcibly().waitFor();
+        Files.delete(directory.resolve("receipts.jsonl.resume-input"));
+        Files.writeString(receiptsFile, "");
+        replaceSealingKey(cluster.getDirectory().getMember(0).getSealingDirectory(), "second");
+
+        append(writeInput("a\nb\nc\n")).expectExitCode(0);
+
+        assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
+    }
+
     @Test
     void journaledLineIsSealedForTheCurrentRecipientAfterAnotherUsedItsStream() throws Exception {
         Process process = startAppend(receiptsFile, "-", 120);

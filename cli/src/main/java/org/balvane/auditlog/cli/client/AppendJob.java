@@ -63,6 +63,9 @@ final class AppendJob {
     private final @Nullable LaterNumberings laterNumberings;
     private volatile Producer producer;
 
+    /** For a continued append without a journal, the number of its records that the log held at the start of this run. */
+    private long initialSavedCount;
+
     /** Starts at the end of the stream's sequence, unless {@code continuation} has a state. */
     AppendJob(
             ProducerStream stream,
@@ -152,10 +155,12 @@ final class AppendJob {
     /** Seals the records of an interrupted run that the log lacks for the current recipients. The first without a receipt follows {@code start}. */
     private void resealUnsaved(ProducerState start) throws IOException, InterruptedException, ExecutionException {
         receipts.settleResealing(input);
-        if (receipts.canReseal(input, 0)) {
-            long endSequence = stream.fetchState(shard, stream.getId()).get().nextSequence();
+        if (laterNumberings == null) {
+            initialSavedCount = receipts.getReceiptCount() + fetchEndSequence() - start.nextSequence();
+        } else if (receipts.canReseal(input, 0)) {
+            long endSequence = fetchEndSequence();
             long savedCount = endSequence - start.nextSequence();
-            if (laterNumberings != null && laterNumberings.getLastOrdinal() >= receipts.getReceiptCount()) {
+            if (laterNumberings.getLastOrdinal() >= receipts.getReceiptCount()) {
                 long ordinal = laterNumberings.getLastOrdinal();
                 savedCount = ordinal
                         - receipts.getReceiptCount()
@@ -167,6 +172,10 @@ final class AppendJob {
                 receipts.resealRecords(input, savedCount);
             }
         }
+    }
+
+    private long fetchEndSequence() throws InterruptedException, ExecutionException {
+        return stream.fetchState(shard, stream.getId()).get().nextSequence();
     }
 
     private void submitAll() {
@@ -197,7 +206,7 @@ final class AppendJob {
         if (items.isEmpty()) {
             return;
         }
-        receipts.updateSealingSession(input);
+        receipts.updateSealingSession(input, Math.max(initialSavedCount, items.getFirst().ordinal()));
         List<EntryPrefetcher.Prefetched> batch = prefetcher.sealBatch(items);
         receipts.recordSubmission(batch);
         for (EntryPrefetcher.Prefetched next : batch) {

@@ -47,7 +47,7 @@ final class EntrySource {
         this.input = input;
         this.key = key;
         this.sealer = sealer;
-        updateSession(0, false);
+        updateSession(0);
     }
 
     /** Returns the next record without consuming it, or null at the end. */
@@ -167,18 +167,14 @@ final class EntrySource {
         return entry;
     }
 
-    /**
-     * Seals the records from {@code firstOrdinal} on for the current recipients, and returns whether that changed a session.
-     *
-     * @param mayBeSubmitted whether an earlier run may have submitted some of them, so that a session without an author must continue
-     */
-    boolean updateSession(long firstOrdinal, boolean mayBeSubmitted) throws IOException {
+    /** Seals the records from {@code firstOrdinal} on, which no run has submitted, for the current recipients. Returns whether that changed a session. */
+    boolean updateSession(long firstOrdinal) throws IOException {
         if (sealer == null) {
             return false;
         }
         SealingSession current = sealer.getCurrentSession();
         SealingSession last = plan.sessions().isEmpty() ? null : plan.getSession(Long.MAX_VALUE);
-        if (last != null && last.hasSameRecipients(current) && (mayBeSubmitted || last.hasSameAuthor(current))) {
+        if (last != null && last.hasSameRecipients(current) && last.hasSameAuthor(current)) {
             return false;
         }
         plan = plan.withSession(firstOrdinal, current);

@@ -193,11 +193,20 @@ final class ReceiptFile implements Closeable {
                 sealingSession));
     }
 
-    /** Gives the records that are not journaled yet a session for the current recipients. The others may be in the log as they are. */
-    synchronized void updateSealingSession(EntrySource input) throws IOException {
-        // Without a journal, a resubmission in another session ends in a conflict, which checkRenumbering refuses.
-        if (!isReverted
-                && input.updateSession(journal == null ? receiptCount : journal.getRecordCount(), journal == null)) {
+    /**
+     * Gives the records that are not journaled yet a session for the current recipients. The others may be in the log as they are.
+     * Without a journal a node may hold any record, so those from {@code firstUnsavedOrdinal} on are resealed revertibly.
+     */
+    synchronized void updateSealingSession(EntrySource input, long firstUnsavedOrdinal) throws IOException {
+        if (isReverted) {
+            return;
+        }
+        if (journal == null) {
+            if (input.canReseal(firstUnsavedOrdinal)) {
+                input.resealRecords(firstUnsavedOrdinal);
+                writeSessions(input.formatSessions());
+            }
+        } else if (input.updateSession(journal.getRecordCount())) {
             writeSessions(input.formatSessions());
         }
     }
