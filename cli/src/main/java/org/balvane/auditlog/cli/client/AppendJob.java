@@ -206,7 +206,8 @@ final class AppendJob {
         if (items.isEmpty()) {
             return;
         }
-        receipts.updateSealingSession(input, Math.max(initialSavedCount, items.getFirst().ordinal()));
+        receipts.updateSealingSession(
+                input, Math.max(initialSavedCount, items.getFirst().ordinal()));
         List<EntryPrefetcher.Prefetched> batch = prefetcher.sealBatch(items);
         receipts.recordSubmission(batch);
         for (EntryPrefetcher.Prefetched next : batch) {

@@ -70,12 +70,16 @@ record PipeState(Path file, PipeStateLock lock) implements Closeable {
     }
 
     /** Returns the interrupted appends that {@code input} repeats, longest first. It may wait for the input, so it holds no lock. */
-    private static List<Candidate> findCandidates(Path directory, String prefix, long firstDigest, EntrySource input) throws IOException {
+    private static List<Candidate> findCandidates(Path directory, String prefix, long firstDigest, EntrySource input)
+            throws IOException {
         List<Candidate> candidates = new ArrayList<>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
             for (Path file : files) {
                 try {
-                    if (isUnfinished(file) && hasFirstRecord(file, prefix, firstDigest) && !PipeStateLock.hasConfirmedHolder(file) && isRepeatedBy(file, input)) {
+                    if (isUnfinished(file)
+                            && hasFirstRecord(file, prefix, firstDigest)
+                            && !PipeStateLock.hasConfirmedHolder(file)
+                            && isRepeatedBy(file, input)) {
                         candidates.add(new Candidate(file, countRecords(file)));
                     }
                 } catch (NoSuchFileException e) {
