@@ -14,3 +14,4 @@ The project's own documents listed it; an independent reviewer (a model) collect
 
 An independent tester (a model) found that a read error in that sample ended `archive` before the later shards. It is now one segment's failure, with the file's name and
 exit code 3 (`ArchiveVerdictIT.anUnreadableOldCopyIsNamedAndStopsNoOtherShard`).
+Another found the same for the read-back of a new copy. Any I/O error now fails only its shard (`ArchiveVerdictIT.aFailedReadOfANewCopyStopsNoOtherShard`), so an unreachable store costs one timeout per shard.

@@ -9,3 +9,8 @@
 **Fix.** Repair reads every overlapping segment. `archive` skips a segment inside one that it has archived, and `prune` deletes it with that one.
 
 **Tests.** `HistoryServiceTest.repairUsesOverlappingSegmentsThatWereCopiedIn` and `ArchiveVerdictIT.aDamagedSegmentInsideOneThatWasCopiedInStopsNothing`.
+
+## The damaged file stayed
+
+An independent tester (a model) then found, on real processes, that `verify log` failed on such a node until the range was pruned. The copied segment hid the damaged one from the scrubber and from repair.
+The scrub of an intact segment now also checks those that it contains, and moves the damaged ones to `damaged/` (`DiskFaultTest.movesADamagedSegmentAsideOnceAnIntactOneContainsIt`). It costs one directory listing per scrub.

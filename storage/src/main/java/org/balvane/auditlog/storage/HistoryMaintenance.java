@@ -181,6 +181,11 @@ public final class HistoryMaintenance {
                 requestSeal.run();
             } else {
                 suspects.remove(suspect.firstHeight());
+                if (range != null && range.contains(suspect)) {
+                    // A segment that was copied in has replaced it, and the scrub of that one discards it.
+                    addSuspect(range);
+                    ranges.add(range);
+                }
             }
         }
         return ranges;
@@ -220,8 +225,11 @@ public final class HistoryMaintenance {
                 listener.onDamage(
                         "the index of the pruned " + range + " is damaged; copy the segment back from the archive");
             }
+            suspects.remove(range.firstHeight());
+            return true;
         }
         suspects.remove(range.firstHeight());
+        discardDamagedSegmentsIn(range, throttle);
         return true;
     }
 
@@ -313,13 +321,34 @@ public final class HistoryMaintenance {
         if (Thread.currentThread().isInterrupted() || suspects.size() >= MAX_SUSPECT_COUNT) {
             return;
         }
-        if (suspects.putIfAbsent(range.firstHeight(), range) == null) {
-            unreportedSuspects.add(range.firstHeight());
-        }
+        addSuspect(range);
         if (unreportedSuspects.contains(range.firstHeight())
                 && !isBeingCopied(range)
                 && unreportedSuspects.remove(range.firstHeight())) {
             listener.onDamage(description);
+        }
+    }
+
+    private void addSuspect(SegmentRange range) {
+        if (suspects.putIfAbsent(range.firstHeight(), range) == null) {
+            unreportedSuspects.add(range.firstHeight());
+        }
+    }
+
+    /** The node neither reads nor repairs a segment that the intact {@code container} holds, but {@code verify log} reads it. */
+    private void discardDamagedSegmentsIn(SegmentRange container, Throttle throttle) throws IOException, InterruptedException {
+        for (Path file : catalog.listOverlappingFiles(container.firstHeight(), container.lastHeight())) {
+            SegmentRange range = Objects.requireNonNull(SegmentRange.parse(file));
+            if (container.contains(range) && !range.contains(container) && !isBeingCopied(range)) {
+                try {
+                    checkRecords(range, throttle);
+                } catch (NoSuchFileException _) {
+                    // It has been pruned since the listing.
+                } catch (ZeroFillingFile.UnreadableFileException | FormatException e) {
+                    catalog.discard(range);
+                    listener.onDamage(file + " is damaged, and the segment of " + container + " has replaced it: " + e);
+                }
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -224,6 +225,35 @@ class DiskFaultTest {
             Files.write(file.path(), content);
             assertThat(test.maintenance.scrub(file.range(), _ -> {})).isTrue();
             test.assertBlocks(1, file.range().lastHeight());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void movesADamagedSegmentAsideOnceAnIntactOneContainsIt(int position) throws Exception {
+        DataLayout layout = new DataLayout(root.resolve("data"));
+        List<SegmentFile> files = TestStore.writeAll(layout.directory(), chain);
+        try (TestStore peer = TestStore.open(root.resolve("peer"), chain)) {
+            peer.installSnapshot(files.get(2).range().lastHeight());
+            peer.importRange(0, files.get(2).range().lastHeight());
+        }
+        SegmentFile copy = SegmentFiles.list(root.resolve("peer")).getFirst();
+        SegmentFile damaged = files.get(position);
+        TestStore.flipBit(damaged.path(), damaged.syncedLength() / 2);
+
+        try (TestStore test = TestStore.open(layout.directory(), chain)) {
+            assertThat(test.maintenance.scrub(damaged.range(), _ -> {})).isFalse();
+            Files.copy(copy.path(), layout.getSegment(copy.range()));
+            assertThat(test.maintenance.findGaps()).isEmpty();
+            for (SegmentRange suspect : test.maintenance.findSuspects()) {
+                assertThat(test.maintenance.scrub(suspect, _ -> {})).isTrue();
+            }
+
+            assertThat(damaged.path()).doesNotExist();
+            assertThat(layout.getDamagedDirectory().resolve(damaged.path().getFileName())).exists();
+            assertThat(files.get(2).path()).exists();
+            assertThat(test.maintenance.listMissingRanges()).isEmpty();
+            test.assertBlocks(1, chain.getHeight());
         }
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.archive;
 
+import org.balvane.auditlog.cli.ErrorHandler;
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,7 +50,14 @@ public final class ArchiveCommand implements Callable<Integer> {
         // A scheduled run must not incur the cost of restoring years of segments.
         try (VerifiedArchive archive = options.open(S3Archive.Settings::withoutRestores)) {
             for (DataDirectory directory : archive.openDataDirectories(paths)) {
-                archiveDirectory(directory, archive);
+                try {
+                    archiveDirectory(directory, archive);
+                } catch (FileSystemException e) {
+                    // A wrong path or permission is bad input, which a retry does not cure.
+                    throw e;
+                } catch (IOException e) {
+                    addFailure(directory.getOrigin().shard(), ErrorHandler.describe(e));
+                }
             }
         }
         CommandException.throwMostSevere(failures);
@@ -139,6 +148,8 @@ public final class ArchiveCommand implements Callable<Integer> {
     }
 
     private void addFailure(int shard, String message) {
+        // Only one failure becomes the command's last line.
+        spec.commandLine().getErr().println("shard " + shard + ": " + message);
         failures.add(new CommandException(ExitCode.UNAVAILABLE, "shard " + shard + ": " + message));
     }
 }

@@ -25,6 +25,7 @@ final class MockS3 implements AutoCloseable {
     final Set<String> restoreRequests = ConcurrentHashMap.newKeySet();
     final Set<String> readKeys = ConcurrentHashMap.newKeySet();
     final Set<String> unreadableKeys = ConcurrentHashMap.newKeySet();
+    final Set<String> failingKeys = ConcurrentHashMap.newKeySet();
     final Set<String> unlistedKeys = ConcurrentHashMap.newKeySet();
 
     /** The bucket has versioning: these objects are deleted, but their versions are not. */
@@ -131,6 +132,8 @@ final class MockS3 implements AutoCloseable {
             exchange.getResponseHeaders().set("ETag", computeTag(key));
             exchange.getResponseHeaders().set("Content-Length", Integer.toString(content.length));
             exchange.sendResponseHeaders(200, -1);
+        } else if (failingKeys.contains(key)) {
+            sendError(exchange, 500, "InternalError");
         } else if (unreadableKeys.contains(key)) {
             sendError(exchange, 403, "AccessDenied");
         } else if (coldKeys.contains(key)) {
