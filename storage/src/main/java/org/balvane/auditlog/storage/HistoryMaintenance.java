@@ -336,7 +336,8 @@ public final class HistoryMaintenance {
     }
 
     /** The node neither reads nor repairs a segment that the intact {@code container} holds, but {@code verify log} reads it. */
-    private void discardDamagedSegmentsIn(SegmentRange container, Throttle throttle) throws IOException, InterruptedException {
+    private void discardDamagedSegmentsIn(SegmentRange container, Throttle throttle)
+            throws IOException, InterruptedException {
         for (Path file : catalog.listOverlappingFiles(container.firstHeight(), container.lastHeight())) {
             SegmentRange range = Objects.requireNonNull(SegmentRange.parse(file));
             if (container.contains(range) && !range.contains(container) && !isBeingCopied(range)) {

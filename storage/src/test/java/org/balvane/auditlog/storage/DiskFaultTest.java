@@ -1,6 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -250,7 +250,8 @@ class DiskFaultTest {
             }
 
             assertThat(damaged.path()).doesNotExist();
-            assertThat(layout.getDamagedDirectory().resolve(damaged.path().getFileName())).exists();
+            assertThat(layout.getDamagedDirectory().resolve(damaged.path().getFileName()))
+                    .exists();
             assertThat(files.get(2).path()).exists();
             assertThat(test.maintenance.listMissingRanges()).isEmpty();
             test.assertBlocks(1, chain.getHeight());

@@ -1,8 +1,7 @@
 package org.balvane.auditlog.cli.archive;
 
-import org.balvane.auditlog.cli.ErrorHandler;
-import java.nio.file.FileSystemException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ErrorHandler;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;

@@ -166,12 +166,15 @@ final class ArchiveVerdictIT extends OfflineTestBase {
     @Test
     void aFailedReadOfANewCopyStopsNoOtherShard() throws Exception {
         try (MockS3 server = new MockS3()) {
-            server.failingKeys.add(Archive.getKey(0, SegmentFiles.list(data).getFirst().range()));
+            server.failingKeys.add(
+                    Archive.getKey(0, SegmentFiles.list(data).getFirst().range()));
 
             Auditlog.Result result =
                     runOnS3(server, "archive", data, writeLog("other", appendBlocks(new TestChain(cluster, 1), 1)));
 
-            assertThat(result.expectExitCode(3).output()).contains("shard 1: archived 1 segments").doesNotContain("shard 0");
+            assertThat(result.expectExitCode(3).output())
+                    .contains("shard 1: archived 1 segments")
+                    .doesNotContain("shard 0");
         }
     }
 
