@@ -91,3 +91,15 @@ Using the estimator's minimum at all times is simpler. It changes which peer any
 | `memberWhoseForwardsAreDropped…`, 400 ms | An entry is still late at 9,459 ms; the limit is 5,000 |
 
 None was traced. The merged form passes because these scenarios pause no node, so **they are probably weaknesses of the leader judgment that other seeds would also show**.
+
+## A later attempt at the remaining seeds
+
+A developer (a model) ran seeds 1 to 16 again: the mean is 848 ms, and two of 48 pauses miss the limit, with 1,050 ms (seed 2) and 1,070 ms (seed 5).
+
+| Seed | Trace | With proposals accepted up to 256 blocks above the root |
+|---|---|---|
+| 5 | The gap is complete after 770 ms. The shard has by then passed 128 blocks above the node's root, and a second gap of six blocks takes 290 ms | 1,020 ms |
+| 2 | With that change, the gap is complete after 790 ms, but the full downlink has dropped chunks of newer blocks | 1,050 ms, unchanged |
+
+Headers take about 200 ms. The 7.6 MB of the gap then arrive at 14 MB/s, which is about what the live chunks leave of 350 Mbit/s. So the first 750 ms are near the link's limit, and
+the change does not make the test pass. It was not adopted.

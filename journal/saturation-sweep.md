@@ -80,3 +80,21 @@ Before any change to congestion control, 24 of 48 cases passed `--sample 48 --me
 | `leader`, `disk`, `processor` | 14 of 14 | None; but the three `processor` cases drew a load of 0.1 |
 
 With 100 members on 25 Mbit/s, a load of 0.1 gave no receipt and 36 elections. Term announcements were 80% of the bytes sent.
+
+## An attempt at the light members' p99
+
+Under saturation, forwards use TCP and chunks get little parity. On a long, lossy path a lost forward then costs a round trip or more. A developer (a model) tried to restore each protection,
+with `--members 4 --link 50 --rtt 300 --loss 5 --queue 250 --no-recovery --seed 2,3,4,6`. The limit is 1,500 ms.
+
+| Under saturation | Light p99 of each seed, ms | Throughput over capacity |
+|---|---|---|
+| Unchanged | 1,484; 809; 1,108; 1,503 | 0.88 to 0.95 |
+| Forwards stay datagrams with parity | 947; 557; 715; 877 | 0.91 to 0.96 |
+| Chunks keep their full parity | 1,623; 441; 771; 1,031 | 0.78 to 0.86 |
+
+The second row fixes this case, but is no gain in general. Of `--sample 24 --seed 7000 --members 4,4,5,7 --variant narrow,narrowed,shared,followers,tcp --link 25,35,50,100 --load 1.2,1.5,2 --no-recovery`,
+the same 20 cases pass with and without it. It helps on some long, lossy paths (705 to 319 ms, 634 to 455 ms), and harms others: 402 to 910 ms at a round trip of 5 ms, and a throughput of 0.92 in place of 1.11 at 1 ms.
+[With 25 members](congestion-control.md) it tripled the p99. It was not adopted. Choosing by the path's round trip and loss is untried.
+
+In the case with a TCP flow behind a queue of 1 s, every forward of that member waits 0.7 to 1 s in the link's queue, so no transport meets a p99 of 1 s reliably. But the member got almost no receipt
+until the load ended, after 15 s. The queue does not explain that, and it was not traced. The cases of lagging followers and of shared shallow queues were not attempted.

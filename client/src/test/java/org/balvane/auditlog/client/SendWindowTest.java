@@ -2,6 +2,7 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +112,24 @@ final class SendWindowTest {
         model.run(RESUME_LIMIT_MILLIS);
 
         assertThat(model.savedEntryCount).isGreaterThan(20 * 300);
+    }
+
+    /** Entries are saved in call order, so a new one waits for the backlog (journal/backlog-delays-new-appends-on-narrow-links.md). */
+    @Test
+    @ExpectedFailure(message = "(?s).*entries saved within the resume limit.*")
+    void newEntryIsSavedInTimeAfterAnOutageOnNarrowLinks() {
+        int entriesPerSecond = 420;
+        int outageSeconds = 30;
+        SendWindowModel model = startModel(1, entriesPerSecond);
+        model.bytesPerSecond = 0;
+        model.run(outageSeconds * 1000);
+        model.bytesPerSecond = 1_200_000;
+
+        model.run(RESUME_LIMIT_MILLIS);
+
+        assertThat(model.savedEntryCount)
+                .as("entries saved within the resume limit")
+                .isGreaterThan(outageSeconds * entriesPerSecond);
     }
 
     @ParameterizedTest
