@@ -151,3 +151,5 @@ seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so r
 | 30 minutes with a burst of 10 to 30% loss every 7 s, and 1 to 5 followers paused for up to 3 s every 3 s | No election; 40,516 receipts, p50 150 ms, p99 1.7 s |
 | 125 MB/s offered to 45 members for 25 s | No election; about 79 MB/s saved |
 | 12 shards of 45 anchor each other, lose all leaders and rotate all keys | Every checker passes |
+
+With the consensus code of `587f5cd4`, all cases passed again, in 25 minutes on two threads: 40,407 receipts with a p50 of 146 ms and a p99 of 1.3 s, and 84 MB/s.
