@@ -10,4 +10,7 @@
 
 **Test.** `GatewayStoreIT.reportsARestoredCopyFromBeforeAChangeOfProducer`.
 
-**Cost.** A change of `stream` by exactly 1 is not checked, because one spool then continues the other's producer.
+**A change of `stream` by exactly 1** was not checked, because one spool then continues the other's producer. Two independent testers (models) lost and repeated records that way. A queue now reads the end of its earlier
+producer before it releases that, and the other compares its start with the stored state (`GatewayStoreIT.reportsARestoredStoreWhoseOtherSpoolTakesOverItsProducer`).
+
+**Cost.** One query after a change.

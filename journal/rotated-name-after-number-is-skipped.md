@@ -6,8 +6,9 @@
 
 **Cause.** One regular expression removed the longest suffix, `-01.1`, and only the rest was compared with the pattern.
 
-**Fix.** Every split is compared. The syslog-ng recipe had the opposite mistake: it took `10.0.0.51` for a rotation of `10.0.0.5`. It now needs a separator too.
+**Fix.** Every split is compared. The syslog-ng recipe had the opposite mistake: it took `10.0.0.51` for a rotation of `10.0.0.5`. It now needs a separator after a digit.
+At first it needed one after any name, and an independent tester (a model) lost 35 of 370 lines in `audit.jsonl20270109`. The gateway skipped such a name too, and now takes 8 digits for a date.
 
-**Test.** `SourceDirectoryTest`, `ShipperRecipesIT.syslogNgsProgramSkipsAFileWhoseNameContinuesWithoutASeparator`.
+**Test.** `SourceDirectoryTest`, `ShipperRecipesIT.syslogNgsProgramSkipsAFileWhoseNumberContinuesWithoutASeparator` and `syslogNgsProgramShipsARotatedFileWhoseDateHasNoSeparator`.
 
 **Cost.** One match for each separator in a name's suffix.

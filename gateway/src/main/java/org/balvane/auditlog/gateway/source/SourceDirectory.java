@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the files of one source. A bad entry is a problem of its own, and hides no other. */
 public final class SourceDirectory {
-    /** A rotation number or date, as in app.log.1 or app.log-20270108. */
-    private static final Pattern ROTATION_SUFFIX = Pattern.compile("[._-][0-9][0-9._-]*");
+    /** A rotation number or date, as in app.log.1, app.log-20270108 or app.log20270108. */
+    private static final Pattern ROTATION_SUFFIX = Pattern.compile("([._-][0-9]|[0-9]{8})[0-9._-]*");
 
     /**
      * @param files oldest first, with one name per file

@@ -78,6 +78,9 @@ final class ShardQueue {
     /** Completes with the queue's tag once this process has stored its own numbering. */
     private final CompletableFuture<StoreTag> numberedTag = new CompletableFuture<>();
 
+    /** Used by the delivery thread only: where the log ended the stored producer when this queue released it. */
+    private @Nullable ProducerState releasedEnd;
+
     /** Used by the spool's writer thread only. */
     private long assignedEnd;
 
@@ -533,15 +536,26 @@ final class ShardQueue {
     private void exchangeProducers() throws ExecutionException, InterruptedException {
         Progress stored = getProgress();
         if (stored != null) {
+            if (releasedEnd == null && !stored.producer().equals(stream.getId())) {
+                releasedEnd = stream.fetchState(shard, stored.producer()).get();
+            }
             earlierProducers.getRelease(stored.producer(), shard).complete(null);
         }
+        if (findSpoolState() != null) {
+            earlierProducers.getRelease(stream.getId(), shard).get();
+        }
+    }
+
+    /** Returns the state of the current producer in the stored numbering of any spool, or null. */
+    private @Nullable ProducerState findSpoolState() {
         for (int other = 0; other < earlierProducers.listCurrent().size(); other++) {
             Bytes encoded = database.find(Table.DEFAULT, Progress.encodeKey(other, shard));
-            if (encoded != null
-                    && Decoder.decode(encoded, Progress::readFrom).producer().equals(stream.getId())) {
-                earlierProducers.getRelease(stream.getId(), shard).get();
+            Progress stored = encoded == null ? null : Decoder.decode(encoded, Progress::readFrom);
+            if (stored != null && stored.producer().equals(stream.getId())) {
+                return stored.state();
             }
         }
+        return null;
     }
 
     /** Returns whether the entries of the stored and the current producer end in the log where they do in this store. */
@@ -553,18 +567,15 @@ final class ShardQueue {
         if (stored.producer().equals(stream.getId())) {
             return stored.state().equalsIgnoringNonce(currentState);
         }
-        // After a change of the stream by 1, one spool continues the other's producer.
-        if (stored.producer().getClientId().equals(stream.getId().getClientId())
-                && Math.abs(stored.producer().stream() - stream.getId().stream()) == 1) {
-            return true;
-        }
+        // After a change of the stream by 1, one spool continues the other's producer. That stores its final state when
+        // it renumbers.
+        ProducerState expected = findSpoolState();
         Bytes finalState = database.find(Table.DEFAULT, Progress.encodeFinalStateKey(stream.getId(), shard));
-        return (finalState == null
-                        ? isUnusedByThisMember(currentState)
-                        : currentState.equalsIgnoringNonce(Decoder.decode(finalState, ProducerState::readFrom)))
-                && stored.state()
-                        .equalsIgnoringNonce(
-                                stream.fetchState(shard, stored.producer()).get());
+        if (expected == null && finalState != null) {
+            expected = Decoder.decode(finalState, ProducerState::readFrom);
+        }
+        return (expected == null ? isUnusedByThisMember(currentState) : currentState.equalsIgnoringNonce(expected))
+                && stored.state().equalsIgnoringNonce(Objects.requireNonNull(releasedEnd));
     }
 
     /** Returns whether this store has changed its producer, and other stores wrote all unknown entries of the two producers. */

@@ -13,6 +13,7 @@ final class SourceDirectoryTest {
     @CsvSource({
         "app.log, app.log.1, true",
         "*.log, app.log-2027-01-08, true",
+        "app.log, app.log20270108, true",
         "audit-01, audit-01.1, true",
         "db_????, db_5432-20270108, true",
         "10.0.0.5, 10.0.0.5.2, true",

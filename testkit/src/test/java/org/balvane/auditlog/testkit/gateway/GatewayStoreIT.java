@@ -172,6 +172,38 @@ final class GatewayStoreIT {
         }
     }
 
+    @Test
+    void reportsARestoredStoreWhoseOtherSpoolTakesOverItsProducer() throws Exception {
+        int syslogPort;
+        try (GatewayProcess original = new GatewayProcess(cluster, 0)) {
+            syslogPort = original.readSettings().syslog().port();
+        }
+        // Without syslog, no restart appends a gap entry as the other producer.
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, 0, "data_directory = 'adjacent'", "stream = 12000", "syslog.port = 0")
+                .start()) {
+            saveBatch(gateway, "before-backup");
+            gateway.kill();
+            Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "adjacent", "adjacent-copy");
+            saveBatch(gateway.start(), "after-backup");
+            gateway.kill();
+            int gapCount;
+            try (GatewayProcess changed = new GatewayProcess(cluster, 0, "stream = 11999").start()) {
+                saveBatch(changed, "after-change");
+                assertThat(changed.readLog()).doesNotContain("adjacent does not continue");
+                gapCount = changed.readGapCauses("gateway").size();
+            }
+
+            try (GatewayProcess restored = new GatewayProcess(cluster, 0, "data_directory = 'adjacent-copy'").start()) {
+                waitUntil(
+                        "the gap entry", () -> restored.readGapCauses("gateway").size() > gapCount);
+            }
+        } finally {
+            new GatewayProcess(cluster, 0, "syslog.port = " + syslogPort).close();
+            restoreSettings(0);
+        }
+    }
+
     /** The member has more producers than one page lists, and the one that the later version used is the last. */
     @Test
     void reportsARestoredCopyThatReturnsToItsEarlierProducer() throws Exception {
@@ -206,11 +238,7 @@ final class GatewayStoreIT {
                         "the gap entry", () -> restored.readGapCauses("gateway").contains("store_lost"));
             }
         } finally {
-            try (GatewayProcess original = new GatewayProcess(
-                    cluster, 3, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")) {
-                // Another test searches this member's log for gap entries.
-                Files.deleteIfExists(original.getFile("gateway.log"));
-            }
+            restoreSettings(3);
         }
     }
 
@@ -270,11 +298,7 @@ final class GatewayStoreIT {
 
             assertThat(indexes).as("the indexes of two confirmed batches").doesNotHaveDuplicates();
         } finally {
-            try (GatewayProcess original = new GatewayProcess(
-                    cluster, 0, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")) {
-                // Another test searches this member's log for timeouts.
-                Files.deleteIfExists(original.getFile("gateway.log"));
-            }
+            restoreSettings(0);
         }
     }
 
@@ -342,6 +366,14 @@ final class GatewayStoreIT {
         gateway.sendSignal("STOP");
         disk.fill();
         gateway.sendSignal("CONT");
+    }
+
+    /** Also deletes the member's log, which other tests search for timeouts and gap entries. */
+    private static void restoreSettings(int member) throws Exception {
+        try (GatewayProcess original = new GatewayProcess(
+                cluster, member, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")) {
+            Files.deleteIfExists(original.getFile("gateway.log"));
+        }
     }
 
     /** Kills {@code gateway} while its spool holds the batch of {@code post}, for which the shards have no quorum. */

@@ -512,11 +512,19 @@ class ShipperRecipesIT {
     }
 
     @Test
-    void syslogNgsProgramSkipsAFileWhoseNameContinuesWithoutASeparator() throws Exception {
-        Files.write(directory.resolve("audit.jsonl1"), List.of("other"));
+    void syslogNgsProgramSkipsAFileWhoseNumberContinuesWithoutASeparator() throws Exception {
+        Files.write(directory.resolve("10.0.0.51"), List.of("other"));
+
+        assertThat(parseText(shipFirstLine(Files.write(directory.resolve("10.0.0.5"), List.of("own")))))
+                .isEqualTo("own");
+    }
+
+    @Test
+    void syslogNgsProgramShipsARotatedFileWhoseDateHasNoSeparator() throws Exception {
+        Files.write(directory.resolve("audit.jsonl20270109"), List.of("rotated"));
 
         assertThat(parseText(shipFirstLine(Files.write(directory.resolve("audit.jsonl"), List.of("own")))))
-                .isEqualTo("own");
+                .isEqualTo("rotated");
     }
 
     @Test
@@ -590,7 +598,7 @@ class ShipperRecipesIT {
 
     /** Runs the program until its first message, and returns that. */
     private String shipFirstLine(Path input) throws Exception {
-        Process program = startSyslogNgProgram(input.getParent());
+        Process program = startSyslogNgProgram(input);
         try (BufferedReader output = program.inputReader()) {
             return output.readLine();
         } finally {
@@ -604,17 +612,17 @@ class ShipperRecipesIT {
     }
 
     private Process startSyslogNgProgram() throws Exception {
-        return startSyslogNgProgram(directory);
+        return startSyslogNgProgram(directory.resolve("audit.jsonl"));
     }
 
-    private Process startSyslogNgProgram(Path logDirectory) throws Exception {
+    private Process startSyslogNgProgram(Path input) throws Exception {
         ExternalPrograms.requireProgram("python3", "python3");
         String recipe = Documentation.readCodeBlock("gateway.md", "use-uniqid");
         return new ProcessBuilder(
                         "python3",
                         "-c",
                         recipe.substring(recipe.indexOf("import "), recipe.indexOf("END'"))
-                                .replace("/var/log/ehr", logDirectory.toString())
+                                .replace("/var/log/ehr/audit.jsonl", input.toString())
                                 .replace("/var/lib/syslog-ng", directory.toString()))
                 .redirectErrorStream(true)
                 .start();
