@@ -14,7 +14,7 @@
 
 **Cause.** The live heap stayed bounded, but each queued page was promoted before its connection was closed. G1 grew the heap because its pauses were slow, and started no marking from 608 MiB until 2.5 GiB.
 
-**Fix.** `HeapGrowthLimiter` requests a concurrent collection when the heap's usage is over 384 MiB and has grown by 160 MiB. The script then measured 868 MiB.
+**Fix.** `HeapGrowthLimiter` requests a concurrent collection when the heap's usage is over 384 MiB and has grown by 160 MiB. The script then measured 868 and 1,143 MiB in two runs. The second still misses its limit of 1,126 MiB: usage is sampled once a second, and the collector needs several pauses to free the garbage.
 A fixed marking threshold was rejected untried: it would also apply at ordinary load.
 
 **Test.** `HeapGrowthLimiterTest` covers the rule. Only the tester's script measures RSS.
