@@ -122,14 +122,14 @@ final class SendWindowTest {
         int outageSeconds = 30;
         SendWindowModel model = startModel(1, entriesPerSecond);
         model.bytesPerSecond = 0;
-        model.run(outageSeconds * 1000);
+        model.run(outageSeconds * 1000L);
         model.bytesPerSecond = 1_200_000;
 
         model.run(RESUME_LIMIT_MILLIS);
 
         assertThat(model.savedEntryCount)
                 .as("entries saved within the resume limit")
-                .isGreaterThan(outageSeconds * entriesPerSecond);
+                .isGreaterThan((long) outageSeconds * entriesPerSecond);
     }
 
     @ParameterizedTest
