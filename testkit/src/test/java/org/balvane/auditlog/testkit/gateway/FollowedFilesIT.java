@@ -57,7 +57,9 @@ class FollowedFilesIT {
 
     @AfterAll
     static void stopGateway() throws Exception {
-        gateway.close();
+        if (gateway != null) {
+            gateway.close();
+        }
         cluster.close();
     }
 

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySetup;
@@ -123,6 +124,7 @@ final class GatewayProcess implements AutoCloseable {
         }
         List<String> command = new ArrayList<>(builder.command());
         if (System.getProperty("user.name").equals("root") && !mayReadAnyFile) {
+            ExternalPrograms.requireProgram("setpriv", "util-linux");
             command.addAll(0, List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"));
         }
         process = builder.command(command)

@@ -21,6 +21,7 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -69,6 +70,7 @@ final class HedgingIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
+        ExternalPrograms.requireProgram("cc", "gcc");
         shim = new Shim(root.resolve("shim"), MEMBER_COUNT);
         cluster = LocalCluster.startNew(root.resolve("cluster"), MEMBER_COUNT, 1, new LaunchHooks() {
             @Override
@@ -84,7 +86,9 @@ final class HedgingIT {
     static void stopCluster() throws Exception {
         try (LocalCluster _ = cluster;
                 GatewayProcess _ = gateway) {
-            clients.close();
+            if (clients != null) {
+                clients.close();
+            }
         }
     }
 
