@@ -59,9 +59,9 @@ final class RepeatableSessions {
 
     synchronized void importSecrets(Bytes secrets, Function<Bytes, SealingSession> importer) {
         Decoder decoder = new Decoder(secrets);
-        sessionsByFirstOrdinal.put(Long.MIN_VALUE, importer.apply(readSecret(decoder)));
+        sessionsByFirstOrdinal.put(Long.MIN_VALUE, importer.apply(SealingSession.readSecret(decoder)));
         while (decoder.getRemainingLength() > 0) {
-            sessionsByFirstOrdinal.put(decoder.readI64(), importer.apply(readSecret(decoder)));
+            sessionsByFirstOrdinal.put(decoder.readI64(), importer.apply(SealingSession.readSecret(decoder)));
         }
         highestOrdinal = Math.max(sessionsByFirstOrdinal.lastKey(), Long.MIN_VALUE + 1) - 1;
         isExported = true;
@@ -83,12 +83,5 @@ final class RepeatableSessions {
     private SealingSession getSession(long ordinal) {
         return Objects.requireNonNull(sessionsByFirstOrdinal.floorEntry(ordinal))
                 .getValue();
-    }
-
-    private static Bytes readSecret(Decoder decoder) {
-        return new Encoder()
-                .writeRaw(decoder.readRaw(Primitives.KEY_LENGTH))
-                .writeRaw(SealedData.readSessionHeader(decoder))
-                .toBytes();
     }
 }

@@ -5,6 +5,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 
 /** A session key, encrypted for a fixed set of recipients. Thread-safe. */
@@ -36,11 +37,34 @@ public final class SealingSession {
 
     static SealingSession importSecret(Bytes secret, KeyTagger tagger, Bytes authorId) {
         Decoder decoder = new Decoder(secret);
-        return new SealingSession(
-                decoder.readRaw(Primitives.KEY_LENGTH),
-                decoder.readRaw(decoder.getRemainingLength()),
-                tagger,
-                authorId);
+        Bytes sessionKey = decoder.readRaw(Primitives.KEY_LENGTH);
+        Bytes sessionHeader = SealedData.readSessionHeader(decoder);
+        // Under another author the same entries would be other bytes, and so be saved again.
+        if (SealedData.namesAuthor(sessionHeader)
+                && !decoder.readRaw(Author.ID_LENGTH).equals(authorId)) {
+            throw new FormatException(
+                    "the sealing session was exported by another member, or before this one rejoined"
+                            + " the cluster, so its entries cannot be repeated; check the log for them, and submit only the rest");
+        }
+        return new SealingSession(sessionKey, sessionHeader, tagger, authorId);
+    }
+
+    /** Reads one result of {@link #exportSecret}. */
+    static Bytes readSecret(Decoder decoder) {
+        Bytes sessionKey = decoder.readRaw(Primitives.KEY_LENGTH);
+        Bytes sessionHeader = SealedData.readSessionHeader(decoder);
+        return encodeSecret(
+                sessionKey,
+                sessionHeader,
+                decoder.readRaw(SealedData.namesAuthor(sessionHeader) ? Author.ID_LENGTH : 0));
+    }
+
+    private static Bytes encodeSecret(Bytes sessionKey, Bytes sessionHeader, Bytes authorId) {
+        return new Encoder()
+                .writeRaw(sessionKey)
+                .writeRaw(sessionHeader)
+                .writeRaw(authorId)
+                .toBytes();
     }
 
     /**
@@ -80,7 +104,7 @@ public final class SealingSession {
 
     /** Returns the input of {@link Sealer#importSession}. It opens every entry of the session. */
     public Bytes exportSecret() {
-        return new Encoder().writeRaw(sessionKey).writeRaw(sessionHeader).toBytes();
+        return encodeSecret(sessionKey, sessionHeader, authorId);
     }
 
     public boolean hasSameRecipients(SealingSession other) {

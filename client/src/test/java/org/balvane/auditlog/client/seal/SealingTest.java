@@ -16,6 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,23 @@ class SealingTest {
                 .isEqualTo(new EntryView(EntryView.Seal.CLOSED, sealed.key(), sealed.data()));
         assertThat(sealed.encode().toUtf8()).doesNotContain("MRN-4711");
         assertThat(sealed.data().length()).isLessThan(ENTRY.data().length() / 2);
+    }
+
+    @Test
+    void exportedSessionResumesOnlyForItsAuthor() throws IOException {
+        Hash genesisHash = Hash.compute(Bytes.fromUtf8("genesis"));
+        SealingDirectory member =
+                new SealingDirectory(hospital.path(), new Author(genesisHash, 0, Bytes.fromUtf8("first")));
+        SealingDirectory successor =
+                new SealingDirectory(hospital.path(), new Author(genesisHash, 0, Bytes.fromUtf8("second")));
+        Sealer sealer = member.createSealer(SHARD_COUNT);
+        Entry sealed = sealer.seal(ENTRY, 0);
+        Bytes session = sealer.exportSession();
+
+        assertThat(member.createSealer(SHARD_COUNT).resumeSession(session).seal(ENTRY, 0))
+                .isEqualTo(sealed);
+        assertThatThrownBy(() -> successor.createSealer(SHARD_COUNT).resumeSession(session))
+                .hasMessageContaining("another member");
     }
 
     @Test
