@@ -31,6 +31,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -562,7 +563,7 @@ final class ShardQueue {
     private boolean continuesLog(@Nullable Progress stored, ProducerState currentState)
             throws ExecutionException, InterruptedException {
         if (stored == null) {
-            return isUnusedByThisMember(currentState);
+            return isUnusedByThisMember(stream.getId(), currentState) && isOtherDefaultStreamUnused();
         }
         if (stored.producer().equals(stream.getId())) {
             return stored.state().equalsIgnoringNonce(currentState);
@@ -574,7 +575,9 @@ final class ShardQueue {
         if (expected == null && finalState != null) {
             expected = Decoder.decode(finalState, ProducerState::readFrom);
         }
-        return (expected == null ? isUnusedByThisMember(currentState) : currentState.equalsIgnoringNonce(expected))
+        return (expected == null
+                        ? isUnusedByThisMember(stream.getId(), currentState)
+                        : currentState.equalsIgnoringNonce(expected))
                 && stored.state().equalsIgnoringNonce(Objects.requireNonNull(releasedEnd));
     }
 
@@ -599,13 +602,29 @@ final class ShardQueue {
         }
     }
 
-    private boolean isUnusedByThisMember(ProducerState state) throws ExecutionException, InterruptedException {
+    /** The default stream depends on {@code plaintext} and on the release, so a lost store may have used the other default. */
+    private boolean isOtherDefaultStreamUnused() throws ExecutionException, InterruptedException {
+        ProducerId current = stream.getId();
+        int otherFirstStream;
+        switch (current.stream() - spool) {
+            case ProducerStream.FIRST_GATEWAY_STREAM -> otherFirstStream = ProducerStream.FIRST_RESERVED_STREAM;
+            case ProducerStream.FIRST_RESERVED_STREAM -> otherFirstStream = ProducerStream.FIRST_GATEWAY_STREAM;
+            default -> {
+                return true;
+            }
+        }
+        ProducerId other = new ProducerId(current.member(), current.client(), otherFirstStream + spool);
+        return isUnusedByThisMember(other, stream.fetchState(shard, other).get());
+    }
+
+    private boolean isUnusedByThisMember(ProducerId producer, ProducerState state)
+            throws ExecutionException, InterruptedException {
         try {
             return state.nextSequence() == 0
-                    || new ProducerHistory(client, shard, stream.getId(), state.nextSequence()).isOfReplacedMember();
+                    || new ProducerHistory(client, shard, producer, state.nextSequence()).isOfReplacedMember();
         } catch (IOException | VerificationException e) {
             rethrowUnlessPruned(e);
-            LOG.warn("Shard {}: cannot read the last entry of producer {}: {}", shard, stream.getId(), e.getMessage());
+            LOG.warn("Shard {}: cannot read the last entry of producer {}: {}", shard, producer, e.getMessage());
             return false;
         }
     }

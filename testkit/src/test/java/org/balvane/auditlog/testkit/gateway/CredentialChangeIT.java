@@ -217,6 +217,16 @@ final class CredentialChangeIT {
     }
 
     @Test
+    void reportsALostStoreThatUsedTheOtherDefaultStream() throws Exception {
+        try (GatewayProcess rebuilt =
+                new GatewayProcess(cluster, 0, "data_directory = 'rebuilt'", "plaintext = true").start()) {
+            waitUntil("a new entry is saved", () -> postBatch(rebuilt, "d").statusCode() == 200);
+
+            waitUntil("the gap entry", () -> rebuilt.readLog().contains("store_lost"));
+        }
+    }
+
+    @Test
     void continuesIfTheEntriesWithoutAReceiptHaveExpired() throws Exception {
         deliverAsEarlierProducer();
         Pruning.archiveAllNodes(cluster, root, 3);
