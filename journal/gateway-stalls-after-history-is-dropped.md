@@ -12,4 +12,4 @@
 **Test.** `CredentialChangeIT.continuesIfTheEntriesWithoutAReceiptHaveExpired`.
 
 **Cost.** Those entries are in the log twice, and a stalled queue asks the nodes every 5 s. A lying node that claims to know the index can prolong the stall.
-An independent tester (a model) showed that they are also saved again if the only node with the index is down. Waiting for it was rejected, since a node may never return.
+The first version [did not wait for a node that was down](spool-repeats-entry-while-index-holder-is-down.md).
