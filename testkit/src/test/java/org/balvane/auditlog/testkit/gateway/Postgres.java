@@ -87,6 +87,9 @@ final class Postgres implements AutoCloseable {
 
     private void runProgram(String input, String name, String... arguments) throws IOException, InterruptedException {
         // PostgreSQL refuses to run as root.
+        if (IS_ROOT) {
+            ExternalPrograms.requireProgram("setpriv", "util-linux");
+        }
         List<String> command = new ArrayList<>(
                 IS_ROOT ? List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups") : List.of());
         command.add(programs.resolve(name).toString());

@@ -2,9 +2,13 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.jar.JarFile;
 import org.balvane.auditlog.format.ExternalPrograms;
@@ -22,13 +26,35 @@ class ReleaseIT {
     @TempDir
     Path root;
 
+    /** Other tests create and delete files in their working directory meanwhile, which tar reports as a failure. */
+    private static void copySources(Path sourceDirectory, Path targetDirectory) throws IOException {
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(sourceDirectory)) {
+            for (Path child : children) {
+                String name = child.getFileName().toString();
+                if (name.equals("target") || name.equals(".git")) {
+                    continue;
+                }
+                try {
+                    Path copy = Files.copy(
+                            child,
+                            targetDirectory.resolve(name),
+                            StandardCopyOption.COPY_ATTRIBUTES,
+                            LinkOption.NOFOLLOW_LINKS);
+                    if (Files.isDirectory(copy, LinkOption.NOFOLLOW_LINKS)) {
+                        copySources(child, copy);
+                    }
+                } catch (NoSuchFileException _) {
+                    // A temporary file; without a source file, the build fails.
+                }
+            }
+        }
+    }
+
     @Test
     void demoAndExampleRunFromTheArchives() throws Exception {
         Path sources = Files.createDirectory(root.resolve("sources"));
         Path user = Files.createDirectory(root.resolve("a user's directory"));
-        Commands.runSuccessfully(
-                root, "tar", "-cf", "sources.tar", "--exclude=target", "--exclude=.git", "-C", SOURCES.toString(), ".");
-        Commands.runSuccessfully(sources, "tar", "-xf", "../sources.tar");
+        copySources(SOURCES, sources);
         Commands.runSuccessfully(sources, "bin/release");
         try (DirectoryStream<Path> archives = Files.newDirectoryStream(sources.resolve("target/release"))) {
             for (Path archive : archives) {
