@@ -1,13 +1,29 @@
 # What the fixes since 95175ef4 cost
 
 One shard of 45 processes ran on one machine with 32 virtual AMD EPYC cores. The two builds of each table ran alternately, and each cell lists its runs in order.
-Commits after 4c970d58 are not measured here.
+Commits after a1c74eac are not measured here, and faults only up to 4c970d58.
 
 ## Ordinary load
 
 ```sh
 TMPDIR=/dev/shm benchmarks/processor-time bin/auditlog 45 4000:12 12500:4:12
 ```
+
+| At 12,500 entries a second | 95175ef4 | a1c74eac |
+|---|---|---|
+| p50, ms | 94.3, 53.5, 52.6 | 69.4, 59.5, 62.7 |
+| p99, ms | 505.9, 182.0, 231.8 | 200.8, 160.8, 320.0 |
+| p99.9, ms | 676.4, 242.0, 321.5 | 260.0, 202.0, 454.9 |
+| Highest latency, ms | 770.6, 410.1, 389.1 | 319.2, 253.1, 532.0 |
+| Longest gap between receipts, ms | 74.0, 59.4, 61.8 | 70.4, 57.8, 66.0 |
+| CPU-seconds per 1,000 entries | 1.833, 1.911, 1.915 | 2.040, 2.066, 2.052 |
+| Most memory of a node, MiB | 350, 320, 329 | 348, 343, 348 |
+| Most bytes that a node sent per entry byte | 1.427, 1.476, 1.466 | 1.460, 1.492, 1.473 |
+
+Every run gave 150,000 receipts, all found in the log, with no election in the measured stage. The processor time was higher in every run, by 7% in the median; the cause was not traced.
+The median p50 rose by 9 ms and the memory by 6%. Other tenants of the host disturbed the first run of 95175ef4 most.
+
+An earlier build, with the same command:
 
 | At 12,500 entries a second | 95175ef4 | 4c970d58 |
 |---|---|---|
