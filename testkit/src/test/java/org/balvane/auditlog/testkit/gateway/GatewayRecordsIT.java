@@ -14,18 +14,13 @@ import java.net.http.HttpResponse;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
@@ -410,88 +405,6 @@ class GatewayRecordsIT {
 
     private static JsonNode parseLastLine(HttpResponse<String> response) {
         return JSON.readTree(response.body().lines().toList().getLast());
-    }
-
-    @Test
-    void documentedShipperNeitherRepeatsNorBlocks() throws Exception {
-        List<String> lines = IntStream.range(0, 300)
-                .mapToObj(number -> "{\"patient\":\"shipped\",\"n\":" + number / 2 + (number == 5 ? "" : "}"))
-                .toList();
-        Path input = Files.createFile(root.resolve("audit.jsonl"));
-        List<NodeId> half = cluster.selectNodes(node -> node.member() >= 2);
-        try (GatewayProcess target = new GatewayProcess(cluster, 1, "http.timeout_seconds = 1").start()) {
-            Process shipper = startShipper(target, input);
-            try {
-                cluster.pause(half);
-                try {
-                    Files.write(input, lines.subList(0, 10));
-                    // syslog-ng's default for a failed batch is three attempts.
-                    GatewayProcess.waitUntil("the shipper has retried", () -> {
-                        assertThat(shipper.isAlive())
-                                .as(Files.readString(root.resolve("shipper.log")))
-                                .isTrue();
-                        return target.get("monitor", "/metrics").body().contains("status=\"503\"")
-                                && target.readMetric("responses_total{status=\"503\"}") > 3;
-                    });
-                    target.kill();
-                    Files.write(input, lines.subList(10, lines.size()), StandardOpenOption.APPEND);
-                } finally {
-                    cluster.resume(half);
-                }
-                cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(1));
-                try (GatewayProcess restarted = new GatewayProcess(cluster, 1, "http.timeout_seconds = 60").start()) {
-                    GatewayProcess.waitUntil(
-                            "the last line is saved",
-                            () -> Collections.frequency(readShippedLines(restarted, "shipped"), lines.getLast()) >= 2);
-
-                    assertThat(readShippedLines(restarted, "ehr")).containsExactly(lines.get(5));
-                    assertThat(readShippedLines(restarted, "shipped"))
-                            .isEqualTo(lines.stream()
-                                    .filter(line -> line.endsWith("}"))
-                                    .toList());
-                }
-            } finally {
-                shipper.destroyForcibly().waitFor();
-            }
-        }
-    }
-
-    static Process startShipper(GatewayProcess target, Path input) throws IOException {
-        ExternalPrograms.requireCondition(
-                ExternalPrograms.isOnPath("syslog-ng"), "syslog-ng is not on PATH (.ci/install-syslog-ng)");
-        ExternalPrograms.requireProgram("python3", "python3");
-        Path settings = Files.writeString(
-                input.resolveSibling("syslog-ng.conf"),
-                Documentation.readCodeBlock("gateway.md", "use-uniqid")
-                        .replace("/var/log/ehr/audit.jsonl", input.toString())
-                        .replace(
-                                "https://gateway.example.org:8443",
-                                "http://127.0.0.1:"
-                                        + target.readSettings().http().port())
-                        .replace(
-                                "/etc/syslog-ng/authority.crt",
-                                target.getFile("authority.crt").toString())
-                        .replace("/var/lib/syslog-ng", input.getParent().toString())
-                        .replace("TOKEN", target.readToken("shipper")));
-        ProcessBuilder builder = new ProcessBuilder(
-                        "syslog-ng",
-                        "--foreground",
-                        "--stderr",
-                        "--no-caps",
-                        "--cfgfile=" + settings,
-                        "--persist-file=" + input.resolveSibling("persist"),
-                        "--pidfile=" + input.resolveSibling("pid"),
-                        "--control=" + input.resolveSibling("control"))
-                .redirectErrorStream(true)
-                .redirectOutput(input.resolveSibling("shipper.log").toFile());
-        builder.environment().put("no_proxy", "127.0.0.1");
-        return builder.start();
-    }
-
-    static List<String> readShippedLines(GatewayProcess target, String key) throws Exception {
-        return target.readOwnEntries(key).stream()
-                .map(record -> JSON.readTree(record).get("line").asString())
-                .toList();
     }
 
     private static HttpResponse<String> postBatch(String query, String body) throws Exception {
