@@ -10,7 +10,7 @@ const (
 	evaluationPeriod  = 30
 )
 
-// centrality is the last section of the state from ledger version 3.
+// centrality is the last section of the state in ledger version 3.
 type centrality struct {
 	settled           memberSet
 	tenureStartWindow int

@@ -19,6 +19,7 @@ type configuration struct {
 	memberNames            []string
 	adminKeys, signingKeys memberKeys
 	revokedClients         map[clientID]bool
+	extension              *extension
 }
 
 type signedConfiguration struct {
@@ -41,6 +42,8 @@ func (d *decoder) readAddress() string {
 func (d *decoder) readConfiguration() *configuration {
 	start := d.remaining
 	c := &configuration{epoch: d.readU32(), previousHash: d.readHash(), shardCount: d.readU16(), revokedClients: map[clientID]bool{}}
+	hasExtension := c.shardCount&extensionFlag != 0
+	c.shardCount &^= extensionFlag
 	require(c.shardCount >= 1 && c.shardCount <= 1024, "shard_count %d is not in 1 to 1024", c.shardCount)
 	namesAndKeys := map[any]bool{}
 	requireUnique := func(value any) {
@@ -72,6 +75,9 @@ func (d *decoder) readConfiguration() *configuration {
 	})
 	for _, client := range readList(d, 65536, (*decoder).readClientID) {
 		c.revokedClients[client] = true
+	}
+	if hasExtension {
+		c.extension = d.readExtension()
 	}
 	c.message = buildMessage(tagConfiguration, d.getBytesSince(start))
 	require(len(c.message) <= 1<<20, "the configuration has %d bytes, expected at most 1 MiB", len(c.message))

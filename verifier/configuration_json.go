@@ -9,7 +9,8 @@ import (
 func parseConfiguration(object jsonObject) *configuration {
 	output := appendUnsigned(nil, object.getUnsigned("epoch"), 4)
 	output = append(output, object.getRaw("previous_hash", 32)...)
-	output = appendUnsigned(output, object.getUnsigned("shard_count"), 2)
+	encodedExtension := encodeExtensionJSON(object)
+	output = appendShardCount(output, object.getUnsigned("shard_count"), encodedExtension)
 	appendCountAndList := func(name string) []jsonObject {
 		elements := getList[jsonObject](object, name)
 		output = appendUnsigned(output, uint64(len(elements)), 4)
@@ -34,7 +35,7 @@ func parseConfiguration(object jsonObject) *configuration {
 		output = appendUnsigned(output, client.getUnsigned("member"), 2)
 		output = appendUnsigned(output, client.getUnsigned("number"), 4)
 	}
-	return decodeAll(output, (*decoder).readConfiguration)
+	return decodeAll(append(output, encodedExtension...), (*decoder).readConfiguration)
 }
 
 func readGenesis(path string) configurationChain {

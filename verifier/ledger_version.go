@@ -1,12 +1,13 @@
 package main
 
 const (
-	newestLedgerVersion             = 3
+	newestLedgerVersion             = 4
 	firstVersionWithRevocations     = 2
 	firstVersionWithStreamQuota     = 2
 	firstVersionWithLeaderExemption = 2
-	firstVersionWithRoundTrips      = 3
+	onlyVersionWithRoundTrips       = 3
 	firstVersionWithNonces          = 3
+	firstVersionWithExtension       = 4
 	genesisVersionPrefix            = "ledger-version"
 )
 
@@ -50,7 +51,8 @@ func (u ledgerUpgrade) applyRecord(state *shardState, header *blockHeader) {
 
 func (s *shardState) setLedgerVersion(version int) {
 	s.ledgerVersion = version
-	if version >= firstVersionWithRoundTrips && s.centrality == nil {
+	s.centrality = nil
+	if version == onlyVersionWithRoundTrips {
 		s.centrality = createCentrality(len(s.reputation.members), s.reputation.window)
 	}
 }

@@ -147,7 +147,7 @@ func (r clientRevocation) applyRecord(state *shardState, header *blockHeader) {
 
 func (r report) applyRecord(state *shardState, header *blockHeader) {
 	require(r.epoch == header.epoch, "the report has epoch %d, expected %d", r.epoch, header.epoch)
-	require(len(r.roundTripsMillis) == 0 || state.ledgerVersion >= firstVersionWithRoundTrips && len(r.roundTripsMillis) == len(state.chain.getNewest().memberNames),
+	require(len(r.roundTripsMillis) == 0 || state.ledgerVersion == onlyVersionWithRoundTrips && len(r.roundTripsMillis) == len(state.chain.getNewest().memberNames),
 		"the report has %d round trips at ledger version %d", len(r.roundTripsMillis), state.ledgerVersion)
 	message := buildMessage(tagReport, state.origin.encodeBinary(), r.observation)
 	keys, openWindow := state.chain.getConfiguration(r.epoch).signingKeys, state.reputation.window
@@ -169,6 +169,7 @@ func (e evidence) applyRecord(state *shardState, _ *blockHeader) {
 }
 
 func (next signedConfiguration) applyRecord(state *shardState, _ *blockHeader) {
+	state.verifyExtension(next.configuration)
 	previous := state.chain.getNewest()
 	state.chain = state.chain.addSuccessor(next)
 	for member, name := range next.memberNames {

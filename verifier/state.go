@@ -18,7 +18,7 @@ type shardState struct {
 	revocations   map[clientID]revocation // By revocation records; a configuration has its own list.
 	anchors       map[int]anchorPosition
 	reputation    *reputation
-	centrality    *centrality // Nil before ledger version 3.
+	centrality    *centrality // Nil except in ledger version 3.
 }
 
 // revocation has the epoch of its record, and the number of its member's earlier ones.
@@ -40,6 +40,7 @@ func createGenesisState(genesis configurationChain, shardOrigin origin) *shardSt
 	s.revocations, s.anchors = map[clientID]revocation{}, map[int]anchorPosition{}
 	s.reputation = createReputation(len(genesis[0].memberNames))
 	s.setLedgerVersion(genesis.getInitialLedgerVersion())
+	s.verifyExtension(genesis[0])
 	genesis.verifyOrigin(s.origin)
 	s.header = s.createGenesisHeader()
 	return s
@@ -72,7 +73,7 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	}
 	memberSectionsEnd := 3 + sectionsPerMember*memberCount
 	expectedCount := memberSectionsEnd
-	if s.ledgerVersion >= firstVersionWithRoundTrips {
+	if s.ledgerVersion == onlyVersionWithRoundTrips {
 		expectedCount++
 	}
 	require(len(sections) == expectedCount, "the state has %d sections, expected %d", len(sections), expectedCount)
@@ -81,7 +82,7 @@ func (s *shardState) restoreSections(sections [][]byte) {
 		s.anchors[shard] = anchorPosition{d.readU32(), d.readInt64()}
 	}
 	s.reputation = decodeAll(sections[2], func(d *decoder) *reputation { return d.readReputation(memberCount) })
-	if s.ledgerVersion >= firstVersionWithRoundTrips {
+	if s.ledgerVersion == onlyVersionWithRoundTrips {
 		s.centrality = decodeAll(sections[memberSectionsEnd], func(d *decoder) *centrality { return d.readCentrality(memberCount) })
 	}
 	for member, section := range sections[3+2*memberCount : memberSectionsEnd] {

@@ -5,6 +5,9 @@ import "math"
 // deltasTag takes the place of the count in the delta form of Successors.
 const deltasTag = math.MaxInt32
 
+// extensionMarker takes the place of the count of member runs in a Delta that starts with an Extension.
+const extensionMarker = 0
+
 // readSuccessors decodes Successors, and passes each configuration to add before it decodes the next.
 func (d *decoder) readSuccessors(chain configurationChain, add func(configurationChain, signedConfiguration) configurationChain) configurationChain {
 	count := d.readU32()
@@ -26,7 +29,13 @@ func (d *decoder) readSuccessors(chain configurationChain, add func(configuratio
 // readDelta rebuilds and decodes the encoding of the successor of previous.
 func (d *decoder) readDelta(previous *configuration) *configuration {
 	encoded := append(appendUnsigned(nil, uint64(previous.epoch+1), 4), previous.hash[:]...)
-	encoded = appendUnsigned(encoded, uint64(previous.shardCount), 2)
+	var encodedExtension []byte
+	if lookahead := *d; lookahead.readU32() == extensionMarker {
+		start := lookahead.remaining
+		lookahead.readExtension()
+		encodedExtension, *d = lookahead.getBytesSince(start), lookahead
+	}
+	encoded = appendShardCount(encoded, uint64(previous.shardCount), encodedExtension)
 	previousLists := &decoder{previous.message[len(buildMessage(tagConfiguration, encoded)):]}
 	for _, skipElement := range []func(*decoder){skipMember, skipAuditor, func(d *decoder) { d.readClientID() }} {
 		readElement := func(d *decoder) []byte {
@@ -49,7 +58,7 @@ func (d *decoder) readDelta(previous *configuration) *configuration {
 		}
 		encoded = append(appendUnsigned(encoded, elementCount, 4), elements...)
 	}
-	return decodeAll(encoded, (*decoder).readConfiguration)
+	return decodeAll(append(encoded, encodedExtension...), (*decoder).readConfiguration)
 }
 
 func skipMember(d *decoder) {

@@ -85,7 +85,7 @@ func (s *shardState) verifySummary(header *blockHeader, p *payload, successor in
 	require(header.handover != handoverRollback || r.window >= r.termStartWindow+minimumRenewalPeriod,
 		"the term began in window %d, and cannot be renewed in window %d", r.termStartWindow, r.window)
 	if header.handover == handoverRemote {
-		require(successor != noMember, "handover %d needs a remote leader", header.handover)
+		require(successor != noMember && s.centrality != nil, "handover %d needs a remote leader", header.handover)
 		eligible = s.applyRemoteHandover(header.leader, successor, eligible)
 	}
 

@@ -61,6 +61,7 @@ import org.balvane.auditlog.storage.SegmentFiles;
  */
 final class VectorGenerator {
     private static final ProducerId PRODUCER = new ProducerId(0, 0, 0);
+    private static final Map<String, Long> SETTINGS = Map.of("first_example", 0L, "second_example", 1L << 40);
 
     private final TestCluster cluster;
     private final TestChain chain;
@@ -126,8 +127,14 @@ final class VectorGenerator {
             addInvalidBundle("nonce-before-upgrade", chain.signSessionStart(PRODUCER, 7, chain.createEntries(1, 20)));
             chain.appendRecords(List.of(chain.signUpgrade(3)));
         }
+        if (chain.getState().getVersion() == 3) {
+            addInvalidRecord("wrong-round-trip-count", signRoundTrips(0, 3));
+            addInvalidRecord("extension-before-upgrade", chain.signSettings(SETTINGS));
+            appendRemoteHandover();
+            chain.appendRecords(List.of(chain.signUpgrade(4)));
+        }
         addInvalidRecord("repeated-upgrade", upgrade);
-        addInvalidRecord("wrong-round-trip-count", signRoundTrips(0, 3));
+        addInvalidRecord("round-trips-after-version-3", signRoundTrips(0, 4));
     }
 
     private void writeSessionCases() throws IOException {
@@ -212,7 +219,7 @@ final class VectorGenerator {
                 new Draft(
                         new Payload(List.of(record), List.of()),
                         builder.build(Handover.NONE).summary(),
-                        Handover.NONE));
+                        record instanceof SignedConfiguration ? Handover.CONFIGURATION : Handover.NONE));
     }
 
     private void addInvalidBlock(String name, Draft draft) throws IOException {
@@ -235,17 +242,17 @@ final class VectorGenerator {
         return new BlockBuilder(chain.getState(), chain.getState().getHeader().leadership());
     }
 
-    /** Builds three epochs with every other kind of control record, two handovers and two producers. */
+    /** Builds four epochs with every other kind of control record, a handover and two producers. */
     private void buildLog() {
         chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
         chain.appendRecords(
                 List.of(new Anchor(otherShard.certify(2).toCertifiedCheckpoint()), chain.createEvidence(3)));
         chain.append(List.of(), List.of(), Handover.OPERATOR);
-        chain.appendRecords(List.of());
-        appendRemoteHandover();
         chain.appendEntries(new ProducerId(2, 7, 1), chain.createEntries(3, 20));
         TestLogs.rotateSigningKeys(cluster, List.of(chain));
-        chain.appendEntries(6, 20);
+        chain.appendEntries(3, 20);
+        chain.appendRecords(List.of(chain.signSettings(SETTINGS)));
+        chain.appendEntries(3, 20);
         List<Member> members =
                 new ArrayList<>(chain.getState().getConfigurations().getNewest().members());
         Ed25519 newcomerKey = Ed25519.generate();

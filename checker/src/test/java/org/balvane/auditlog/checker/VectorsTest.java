@@ -67,7 +67,7 @@ final class VectorsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"v2/new, 23", "v2/upgraded, 23", "v3/new, 27", "v3/upgraded, 27"})
+    @CsvSource({"v2/new, 23", "v2/upgraded, 23", "v3/new, 27", "v3/upgraded, 27", "v4/new, 27", "v4/upgraded, 27"})
     void acceptsLogsOfLaterLedgerVersions(String set, int leafCount) throws IOException {
         assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())
                 .hasSize(leafCount);
@@ -92,6 +92,17 @@ final class VectorsTest {
     })
     void rejectsAnInvalidLogOfLedgerVersion2(String name, String expectedMessage) {
         assertThatThrownBy(() -> readLog(VECTORS.resolveSibling("v2/upgraded"), name))
+                .isInstanceOf(ProofException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "extension-before-upgrade, a configuration extension precedes ledger version 4",
+        "round-trips-after-version-3, only ledger version 3 has round trips"
+    })
+    void rejectsAnInvalidLogOfLedgerVersion4(String name, String expectedMessage) {
+        assertThatThrownBy(() -> readLog(VECTORS.resolveSibling("v4/upgraded"), name))
                 .isInstanceOf(ProofException.class)
                 .hasMessageContaining(expectedMessage);
     }

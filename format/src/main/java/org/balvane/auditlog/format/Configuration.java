@@ -16,16 +16,24 @@ public record Configuration(
         int shardCount,
         List<Member> members,
         List<Auditor> auditors,
-        List<ClientId> revokedClients)
+        List<ClientId> revokedClients,
+        ConfigurationExtension extension)
         implements Encodable {
     static final int MAX_AUDITOR_COUNT = 100;
     static final int MAX_REVOKED_CLIENT_COUNT = 65536;
+
+    /** Set in the encoded shard count if the extension follows the revoked clients. */
+    private static final int EXTENSION_FLAG = 0x8000;
 
     public Configuration {
         FormatException.checkRange("shard count", shardCount, 1, Limits.MAX_SHARD_COUNT);
         FormatException.checkRange("member count", members.size(), Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
         FormatException.checkRange("auditor count", auditors.size(), 0, MAX_AUDITOR_COUNT);
         FormatException.checkRange("revoked client count", revokedClients.size(), 0, MAX_REVOKED_CLIENT_COUNT);
+        if (!extension.learners().isEmpty() || !extension.retired().isEmpty()) {
+            throw new FormatException("the configuration has learners " + extension.learners() + " and retired members "
+                    + extension.retired() + "; this release implements neither");
+        }
         Set<Object> identifiers = new HashSet<>();
         for (Member member : members) {
             FormatException.checkRange(
@@ -42,11 +50,22 @@ public record Configuration(
             }
         }
         Encoder message = Domain.CONFIGURATION.createEncoder();
-        writeFields(message, epoch, previousHash, shardCount, members, auditors, revokedClients);
+        writeFields(message, epoch, previousHash, shardCount, members, auditors, revokedClients, extension);
         FormatException.checkRange("configuration length", message.getLength(), 0, Limits.MAX_CONFIGURATION_BYTES);
         members = List.copyOf(members);
         auditors = List.copyOf(auditors);
         revokedClients = List.copyOf(revokedClients);
+    }
+
+    /** Creates a configuration without an extension. */
+    public Configuration(
+            int epoch,
+            Hash previousHash,
+            int shardCount,
+            List<Member> members,
+            List<Auditor> auditors,
+            List<ClientId> revokedClients) {
+        this(epoch, previousHash, shardCount, members, auditors, revokedClients, ConfigurationExtension.EMPTY);
     }
 
     /** Returns a genesis of the newest ledger version, with a random nonce and one shard per address of a member. */
@@ -61,13 +80,28 @@ public record Configuration(
     }
 
     public static Configuration readFrom(Decoder decoder) {
+        int epoch = decoder.readU32();
+        Hash previousHash = decoder.readHash();
+        int flaggedShardCount = decoder.readU16();
         return new Configuration(
-                decoder.readU32(),
-                decoder.readHash(),
-                decoder.readU16(),
+                epoch,
+                previousHash,
+                flaggedShardCount & ~EXTENSION_FLAG,
                 decoder.readList("member", Limits.MAX_MEMBER_COUNT, Member::readFrom),
                 decoder.readList("auditor", MAX_AUDITOR_COUNT, Auditor::readFrom),
-                decoder.readList("revoked client", MAX_REVOKED_CLIENT_COUNT, ClientId::readFrom));
+                decoder.readList("revoked client", MAX_REVOKED_CLIENT_COUNT, ClientId::readFrom),
+                (flaggedShardCount & EXTENSION_FLAG) == 0
+                        ? ConfigurationExtension.EMPTY
+                        : ConfigurationExtension.readFrom(decoder));
+    }
+
+    public Configuration withExtension(ConfigurationExtension newExtension) {
+        return new Configuration(epoch, previousHash, shardCount, members, auditors, revokedClients, newExtension);
+    }
+
+    /** Returns the members whose signatures count toward a quorum. */
+    public MemberSet getVoters() {
+        return MemberSet.ofAll(members.size()).subtract(extension.learners()).subtract(extension.retired());
     }
 
     public int getMemberCount() {
@@ -95,7 +129,7 @@ public record Configuration(
 
     @Override
     public void writeTo(Encoder encoder) {
-        writeFields(encoder, epoch, previousHash, shardCount, members, auditors, revokedClients);
+        writeFields(encoder, epoch, previousHash, shardCount, members, auditors, revokedClients, extension);
     }
 
     private static void writeFields(
@@ -105,12 +139,16 @@ public record Configuration(
             int shardCount,
             List<Member> members,
             List<Auditor> auditors,
-            List<ClientId> revokedClients) {
+            List<ClientId> revokedClients,
+            ConfigurationExtension extension) {
         encoder.writeU32(epoch)
                 .write(previousHash)
-                .writeU16(shardCount)
+                .writeU16(extension.isEmpty() ? shardCount : shardCount | EXTENSION_FLAG)
                 .writeList(members)
                 .writeList(auditors)
                 .writeList(revokedClients);
+        if (!extension.isEmpty()) {
+            encoder.write(extension);
+        }
     }
 }

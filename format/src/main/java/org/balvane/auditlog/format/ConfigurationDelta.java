@@ -8,6 +8,9 @@ import java.util.function.Function;
 
 /** Encodes a signed configuration as its difference from its predecessor. docs/formats.md specifies the encoding. */
 final class ConfigurationDelta {
+    /** Precedes an extension. It takes the place of the count of member runs, which is never 0. */
+    private static final int EXTENSION_MARKER = 0;
+
     private ConfigurationDelta() {}
 
     /** {@code copyCount} elements of the predecessor's list from {@code copyIndex} on, followed by {@code added}. */
@@ -20,8 +23,11 @@ final class ConfigurationDelta {
 
     static Bytes encode(Configuration previous, SignedConfiguration successor) {
         Configuration next = successor.configuration();
-        return new Encoder()
-                .writeList(findRuns(previous.members(), next.members()))
+        Encoder encoder = new Encoder();
+        if (!next.extension().isEmpty()) {
+            encoder.writeU32(EXTENSION_MARKER).write(next.extension());
+        }
+        return encoder.writeList(findRuns(previous.members(), next.members()))
                 .writeList(findRuns(previous.auditors(), next.auditors()))
                 .writeList(findRuns(previous.revokedClients(), next.revokedClients()))
                 .write(successor.signatures())
@@ -30,6 +36,9 @@ final class ConfigurationDelta {
 
     /** The result shares its unchanged members, auditors and revoked clients with {@code previous}. */
     static SignedConfiguration decode(Decoder decoder, Configuration previous, Hash previousHash) {
+        ConfigurationExtension extension = decoder.skipU32If(EXTENSION_MARKER)
+                ? ConfigurationExtension.readFrom(decoder)
+                : ConfigurationExtension.EMPTY;
         return new SignedConfiguration(
                 new Configuration(
                         previous.epoch() + 1,
@@ -47,7 +56,8 @@ final class ConfigurationDelta {
                                 "revoked client",
                                 Configuration.MAX_REVOKED_CLIENT_COUNT,
                                 previous.revokedClients(),
-                                ClientId::readFrom)),
+                                ClientId::readFrom),
+                        extension),
                 MemberSignatures.readFrom(decoder));
     }
 

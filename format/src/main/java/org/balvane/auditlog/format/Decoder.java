@@ -45,6 +45,15 @@ public final class Decoder {
                 Integer.MAX_VALUE);
     }
 
+    /** Consumes the next {@code u32} only if it is {@code expected}, and returns whether it was. */
+    boolean skipU32If(int expected) {
+        boolean isExpected = readU32() == expected;
+        if (!isExpected) {
+            offset -= Integer.BYTES;
+        }
+        return isExpected;
+    }
+
     /** Reads a counter below 2^62, so that adding two decoded values cannot overflow. */
     public long readU64() {
         long value = readI64();

@@ -3,7 +3,7 @@ package org.balvane.auditlog.format;
 /** The versions of the rules by which a log is replayed. Genesis names the first, and a {@link LedgerUpgrade} each later one. */
 public final class LedgerVersion {
     public static final int OLDEST = 1;
-    public static final int NEWEST = 3;
+    public static final int NEWEST = 4;
 
     private static final Bytes NONCE_PREFIX = Bytes.fromUtf8("ledger-version");
 

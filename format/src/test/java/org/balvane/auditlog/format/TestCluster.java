@@ -14,6 +14,10 @@ public final class TestCluster {
         this(memberCount, shardCount, LedgerVersion.createGenesisNonce(LedgerVersion.NEWEST, 0, 0));
     }
 
+    public static TestCluster createAtLedgerVersion(int version, int memberCount, int shardCount) {
+        return new TestCluster(memberCount, shardCount, LedgerVersion.createGenesisNonce(version, 0, 0));
+    }
+
     /** Returns a cluster whose genesis names no ledger version. */
     public static TestCluster createAtLedgerVersion1(int memberCount, int shardCount) {
         return new TestCluster(memberCount, shardCount, Hash.ZERO);

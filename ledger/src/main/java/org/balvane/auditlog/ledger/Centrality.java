@@ -9,7 +9,7 @@ import org.balvane.auditlog.format.Report;
 
 /**
  * Decides whether a leader may hand over to a more central member, and to which. Faulty members can always appear
- * central, so each member gets one turn in a cycle of 2f + 1. Immutable; docs/reputation.md states the rules.
+ * central, so each member gets one turn in a cycle of 2f + 1. Only logs of ledger version 3 use it. Immutable; docs/reputation.md states the rules.
  */
 final class Centrality {
     /** A new leader first works off the backlog, and all members report their round trips. */
@@ -60,10 +60,6 @@ final class Centrality {
 
     Section getSection() {
         return section;
-    }
-
-    boolean hasRoundTrips(int observer) {
-        return matrix.isRowMeasured(observer);
     }
 
     boolean isSettled(int member) {

@@ -11,18 +11,26 @@ public enum LedgerRule {
     CLIENT_REVOCATION(2),
     /** A suspension that did not exclude a leader at its election does not exclude it while it leads. */
     LEADER_SUSPENSION_EXEMPTION(2),
-    /** Reports may carry round trips, by which a remote leader may hand over to a central member. */
-    CENTRAL_LEADERS(3),
+    /** Reports may carry round trips, by which a remote leader may hand over to a central member. Only old logs use it. */
+    CENTRAL_LEADERS(3, 3),
     /** A bundle's previous leaf hash may end in a nonce, which tells the entries of two processes apart. */
-    SESSION_NONCES(3);
+    SESSION_NONCES(3),
+    /** A configuration may have an extension. */
+    CONFIGURATION_EXTENSION(4);
 
     private final int firstVersion;
+    private final int lastVersion;
 
     LedgerRule(int firstVersion) {
+        this(firstVersion, Integer.MAX_VALUE);
+    }
+
+    LedgerRule(int firstVersion, int lastVersion) {
         this.firstVersion = firstVersion;
+        this.lastVersion = lastVersion;
     }
 
     public boolean isActiveIn(int version) {
-        return version >= firstVersion;
+        return version >= firstVersion && version <= lastVersion;
     }
 }

@@ -215,11 +215,6 @@ public final class LedgerState {
         return contents.reputation().canRenewTerm();
     }
 
-    /** Returns whether the state holds a measured round trip that {@code observer} reported. */
-    public boolean hasRoundTrips(int observer) {
-        return contents.centrality().hasRoundTrips(observer);
-    }
-
     /** Returns the first candidate after a child block with the flag REMOTE, or -1 if that flag would be invalid. */
     public int findCentralSuccessor() {
         return header.handover() == Handover.NONE

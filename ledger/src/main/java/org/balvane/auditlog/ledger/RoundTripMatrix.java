@@ -29,11 +29,6 @@ final class RoundTripMatrix implements Encodable {
                 memberCount, decoder.readRaw(memberCount * memberCount).toByteArray());
     }
 
-    boolean isRowMeasured(int observer) {
-        return IntStream.range(observer * memberCount, (observer + 1) * memberCount)
-                .anyMatch(index -> roundTripsMillis[index] != (byte) Observation.MAX_ROUND_TRIP_MILLIS);
-    }
-
     RoundTripMatrix withRow(int observer, Bytes row) {
         byte[] updated = roundTripsMillis.clone();
         System.arraycopy(row.toByteArray(), 0, updated, observer * memberCount, memberCount);

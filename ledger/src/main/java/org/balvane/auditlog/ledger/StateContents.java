@@ -46,9 +46,14 @@ record StateContents(
     static StateContents createGenesis(Origin origin, ConfigurationChain genesis) {
         Configuration configuration = genesis.getNewest();
         int memberCount = configuration.getMemberCount();
+        int version = LedgerVersion.readInitialVersion(configuration);
+        String violation = findExtensionViolation(configuration, version);
+        if (violation != null) {
+            throw new FormatException(violation);
+        }
         return new StateContents(
                 origin,
-                LedgerVersion.readInitialVersion(configuration),
+                version,
                 genesis,
                 AnchorTable.EMPTY,
                 Reputation.createInitial(memberCount),
@@ -139,7 +144,7 @@ record StateContents(
             case ClientCertificate certificate -> clients.findViolation(certificate);
             case Report report -> findReportViolation(report);
             case Evidence evidence -> findEvidenceViolation(evidence);
-            case SignedConfiguration signed -> configurations.findSuccessorViolation(signed.configuration());
+            case SignedConfiguration signed -> findSuccessorViolation(signed.configuration());
             case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
             case LedgerUpgrade upgrade -> findUpgradeViolation(upgrade);
             case ClientRevocation revocation -> findRevocationViolation(revocation);
@@ -247,7 +252,7 @@ record StateContents(
         return new LeaderRing(origin, configurations.getNewest().getMemberCount());
     }
 
-    private boolean hasCentrality() {
+    boolean hasCentrality() {
         return LedgerRule.CENTRAL_LEADERS.isActiveIn(version);
     }
 
@@ -308,6 +313,18 @@ record StateContents(
         return decoder.getRemainingLength() == 0
                 ? LedgerVersion.OLDEST
                 : LedgerVersion.checkSupported(decoder.readU16());
+    }
+
+    private @Nullable String findSuccessorViolation(Configuration next) {
+        String violation = configurations.findSuccessorViolation(next);
+        return violation == null ? findExtensionViolation(next, version) : violation;
+    }
+
+    private static @Nullable String findExtensionViolation(Configuration configuration, int version) {
+        return configuration.extension().isEmpty() || LedgerRule.CONFIGURATION_EXTENSION.isActiveIn(version)
+                ? null
+                : "the configuration of epoch " + configuration.epoch() + " has an extension, which ledger version "
+                        + version + " lacks";
     }
 
     private @Nullable String findReportViolation(Report report) {

@@ -141,7 +141,7 @@ final class Transition {
 
     /** The header's eligible set omits the members before the successor, which makes it the ring's first candidate. */
     private Result applyRemoteHandover(Result result) {
-        int successor = termStart ? -1 : parent.findCentralSuccessor();
+        int successor = termStart || !contents.hasCentrality() ? -1 : parent.findCentralSuccessor();
         if (successor < 0) {
             return result;
         }

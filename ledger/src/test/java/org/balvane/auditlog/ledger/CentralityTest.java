@@ -26,7 +26,7 @@ final class CentralityTest {
         {20, 30, 40, 55, 70}, {30, 20, 30, 45, 60}, {40, 30, 20, 30, 50}, {55, 45, 30, 20, 35}, {70, 60, 50, 35, 20}
     };
 
-    private final TestCluster cluster = new TestCluster(MEMBER_COUNT, 1);
+    private final TestCluster cluster = TestCluster.createAtLedgerVersion(3, MEMBER_COUNT, 1);
     private final TestChain chain = new TestChain(cluster, 0);
     private final TestReports reports = new TestReports(cluster, chain);
     private final LeaderRing ring = new LeaderRing(chain.getOrigin(), MEMBER_COUNT);
@@ -186,6 +186,20 @@ final class CentralityTest {
                             .getHeader())
                     .isEqualTo(next.header());
         }
+    }
+
+    @Test
+    void version4RejectsRoundTripsAndTheFlagRemoteFromItsActivationOn() {
+        chain.startTerm(0);
+        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT, CentralityTest::getTrueRoundTripMillis);
+        assertThat(chain.getState().findCentralSuccessor()).isNotNegative();
+
+        Block activation = chain.append(List.of(chain.signUpgrade(4)), List.of(), Handover.REMOTE);
+
+        assertThat(activation.header().handover()).isEqualTo(Handover.NONE);
+        assertThat(chain.getState().findViolation(reports.signRoundTrips(0, MEMBER_COUNT, _ -> 1)))
+                .contains("15 round trips; expected 0");
+        assertThatThrownBy(this::appendUnfilteredRemoteHandover).hasMessageContaining("handover flag is REMOTE");
     }
 
     private static int getTrueRoundTripMillis(int observer, int member) {

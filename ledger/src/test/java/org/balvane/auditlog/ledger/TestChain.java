@@ -19,6 +19,7 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Election;
@@ -163,6 +164,21 @@ public final class TestChain {
     }
 
     public SignedConfiguration signConfiguration(List<Member> members, List<ClientId> revokedClients) {
+        return signConfiguration(
+                members,
+                revokedClients,
+                getState().getConfigurations().getNewest().extension());
+    }
+
+    /** Returns a successor that changes only the settings. */
+    public SignedConfiguration signSettings(Map<String, Long> settings) {
+        Configuration current = getState().getConfigurations().getNewest();
+        return signConfiguration(
+                current.members(), current.revokedClients(), ConfigurationExtension.ofSettings(settings));
+    }
+
+    private SignedConfiguration signConfiguration(
+            List<Member> members, List<ClientId> revokedClients, ConfigurationExtension extension) {
         ConfigurationChain chain = getState().getConfigurations();
         Configuration next = new Configuration(
                 chain.getEpoch() + 1,
@@ -170,7 +186,8 @@ public final class TestChain {
                 chain.getNewest().shardCount(),
                 members,
                 chain.getNewest().auditors(),
-                revokedClients);
+                revokedClients,
+                extension);
         return new SignedConfiguration(next, signWithQuorum(cluster.adminKeys, next.getSignedMessage()));
     }
 

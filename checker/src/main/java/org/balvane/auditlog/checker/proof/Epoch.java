@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +23,11 @@ public final class Epoch {
     @SuppressWarnings("ArrayRecordComponent") // Members are never compared.
     record Member(String name, byte[] adminKey, byte[] signingKey) {}
 
+    private static final int EXTENSION_FLAG = 0x8000;
+    private static final int MEMBER_SET_LENGTH = 16;
+
     final int number;
+    final boolean hasExtension;
     final byte[] previousHash;
     final byte[] message;
     final List<Member> members = new ArrayList<>();
@@ -32,7 +37,9 @@ public final class Epoch {
         int start = input.getPosition();
         number = input.readU32();
         previousHash = input.readHash();
-        shardCount = input.readU16();
+        int flaggedShardCount = input.readU16();
+        shardCount = flaggedShardCount & ~EXTENSION_FLAG;
+        hasExtension = flaggedShardCount != shardCount;
         for (int memberCount = input.readU32(); memberCount > 0; memberCount--) {
             members.add(new Member(new String(input.readBytes(), UTF_8), input.readHash(), input.readHash()));
             skipStrings(input, 1);
@@ -40,6 +47,15 @@ public final class Epoch {
         }
         skipStrings(input, 2 * input.readU32());
         input.readSlice(6 * input.readU32());
+        if (hasExtension) {
+            ProofException.requireTrue(
+                    Arrays.equals(input.readRaw(2 * MEMBER_SET_LENGTH), new byte[2 * MEMBER_SET_LENGTH]),
+                    "a configuration has learners or retired members");
+            for (int settingCount = input.readU32(); settingCount > 0; settingCount--) {
+                skipStrings(input, 1);
+                input.readU64();
+            }
+        }
         message = createMessage(0, input.copyFrom(start));
     }
 
@@ -49,7 +65,7 @@ public final class Epoch {
         DataOutputStream output = new DataOutputStream(bytes);
         output.writeInt(json.required("epoch").asInt());
         output.write(json.required("previous_hash").binaryValue());
-        output.writeShort(json.required("shard_count").asInt());
+        output.writeShort(json.required("shard_count").asInt() | (json.has("extension") ? EXTENSION_FLAG : 0));
         output.writeInt(json.required("members").size());
         for (JsonNode member : json.required("members")) {
             writeBytes(output, member.required("name").asString().getBytes(UTF_8));
@@ -70,6 +86,16 @@ public final class Epoch {
         for (JsonNode client : json.required("revoked_clients")) {
             output.writeShort(client.required("member").asInt());
             output.writeInt(client.required("number").asInt());
+        }
+        if (json.has("extension")) {
+            // Every member of genesis votes.
+            output.write(new byte[2 * MEMBER_SET_LENGTH]);
+            JsonNode settings = json.get("extension").required("settings");
+            output.writeInt(settings.size());
+            for (String name : new TreeSet<>(settings.propertyNames())) {
+                writeBytes(output, name.getBytes(UTF_8));
+                output.writeLong(settings.get(name).asLong());
+            }
         }
         return new Epoch(new Input(ByteBuffer.wrap(bytes.toByteArray())));
     }

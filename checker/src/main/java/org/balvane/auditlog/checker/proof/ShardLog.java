@@ -182,7 +182,7 @@ public final class ShardLog {
             case REPORT_TAG -> {
                 input.readSlice(REPORT_FLAGS_OFFSET);
                 if ((input.readU8() & ROUND_TRIPS_FLAG) != 0) {
-                    ProofException.requireTrue(ledgerVersion >= 3, "round trips precede ledger version 3");
+                    ProofException.requireTrue(ledgerVersion == 3, "only ledger version 3 has round trips");
                     input.readSlice(input.readU8());
                 }
                 input.readSignature();
@@ -202,6 +202,9 @@ public final class ShardLog {
                         next.number == previous.number + 1
                                 && Arrays.equals(next.previousHash, Hashes.computeHash(previous.message)),
                         "a configuration does not extend the chain");
+                ProofException.requireTrue(
+                        ledgerVersion >= 4 || !next.hasExtension,
+                        "a configuration extension precedes ledger version 4");
                 previous.verifyQuorum(next.message, input.readMemberSignatures(), Epoch.Member::adminKey);
                 epochs.add(next);
             }

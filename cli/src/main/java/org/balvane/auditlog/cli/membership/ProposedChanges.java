@@ -55,7 +55,8 @@ final class ProposedChanges {
                 current.shardCount(),
                 updateMembers(chain),
                 updateAuditors(current),
-                List.copyOf(revoked)));
+                List.copyOf(revoked),
+                current.extension()));
     }
 
     private List<Member> updateMembers(ConfigurationChain chain) throws IOException {

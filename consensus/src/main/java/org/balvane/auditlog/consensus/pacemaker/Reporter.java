@@ -13,7 +13,6 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
@@ -170,8 +169,7 @@ public final class Reporter {
                 selectMajority(laggingCounts),
                 votes.getTerm(),
                 wasLeaderSlow,
-                recovery.isRolledBack(),
-                tree.getRoot().hasRoundTrips(context.self) ? encodeUnmeasuredRoundTrips() : Bytes.EMPTY);
+                recovery.isRolledBack());
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());
         records.publish(report);
         reportedMillis = health.getMillis();
@@ -185,13 +183,6 @@ public final class Reporter {
         Arrays.fill(laggingCounts, 0);
         sampleCount = 0;
         slowTurnaround = false;
-    }
-
-    /** Erases what an earlier release reported. Without honest round trips no leader is remote, so the flag REMOTE is invalid. */
-    private Bytes encodeUnmeasuredRoundTrips() {
-        byte[] roundTripsMillis = new byte[freshCounts.length];
-        Arrays.fill(roundTripsMillis, (byte) Observation.MAX_ROUND_TRIP_MILLIS);
-        return Bytes.wrap(roundTripsMillis);
     }
 
     private MemberSet selectMajority(int[] counts) {

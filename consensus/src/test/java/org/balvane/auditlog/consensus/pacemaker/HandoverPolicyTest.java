@@ -125,13 +125,6 @@ class HandoverPolicyTest {
     }
 
     @Test
-    void remoteLeaderKeepsItsTerm() {
-        reportPeerAsCentral();
-
-        assertNoHandoverFor(3000);
-    }
-
-    @Test
     void rollbackClaimRenewsATermOf15WindowsOnce() {
         closeWindows(14, this::signRollbackClaim);
         assertNoHandoverFor(1000);
@@ -158,16 +151,6 @@ class HandoverPolicyTest {
                         getNewestHeader().term(),
                         false,
                         observer == peer));
-    }
-
-    private void reportPeerAsCentral() {
-        closeWindows(
-                5,
-                observer -> shard.reports.signRoundTrips(
-                        observer,
-                        ScriptedShard.MEMBER_COUNT,
-                        member -> member == peer ? 20 : member == shard.self ? 70 : 60));
-        assertThat(shard.replica.getCheckpointedState().findCentralSuccessor()).isEqualTo(peer);
     }
 
     private void closeWindows(int windowCount, IntFunction<Report> signReport) {

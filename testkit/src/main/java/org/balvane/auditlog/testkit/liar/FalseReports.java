@@ -3,7 +3,6 @@ package org.balvane.auditlog.testkit.liar;
 import java.time.Duration;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RecordOffer;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
@@ -32,23 +31,11 @@ final class FalseReports implements Behavior {
                     liar.getHonestMembers(),
                     real.term(),
                     true,
-                    claimsRollback,
-                    falsifyRoundTrips(real));
+                    claimsRollback);
             outlet.send(
                     recipients, new RecordOffer(Report.sign(liar.origin, liar.self, observation, liar.getSigner())));
         } else {
             outlet.send(recipients, message);
         }
-    }
-
-    /** Calls the liars near, and a third of the honest members, which changes with each window, far. */
-    private Bytes falsifyRoundTrips(Observation real) {
-        byte[] roundTripsMillis = new byte[liar.acceptsRoundTrips ? liar.memberCount : 0];
-        for (int member = 0; member < roundTripsMillis.length; member++) {
-            if (liar.getHonestMembers().contains(member) && (member + real.window()) % 3 == 0) {
-                roundTripsMillis[member] = (byte) Observation.MAX_ROUND_TRIP_MILLIS;
-            }
-        }
-        return Bytes.wrap(roundTripsMillis);
     }
 }

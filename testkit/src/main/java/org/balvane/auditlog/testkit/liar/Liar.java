@@ -32,8 +32,6 @@ import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.TermVote;
-import org.balvane.auditlog.ledger.LedgerRule;
-import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and network of one lying process, and what it has learned from its replica's traffic. */
@@ -44,9 +42,6 @@ final class Liar {
     final MemberSet others;
     final Signer adminKey;
     final RandomGenerator random;
-
-    /** Whether the ledger version of genesis lets reports carry round trips. */
-    final boolean acceptsRoundTrips;
 
     /** The real host: what is sent here passes no behavior. */
     final ReplicaHost host;
@@ -70,8 +65,6 @@ final class Liar {
         self = config.member();
         memberCount = config.genesis().getNewest().getMemberCount();
         origin = config.genesis().getOrigin(config.shard());
-        acceptsRoundTrips = LedgerRule.CENTRAL_LEADERS.isActiveIn(
-                LedgerState.createGenesis(config.genesis(), config.shard()).getVersion());
         others = MemberSet.ofAll(memberCount).without(self);
         honestMembers = others;
         signer = config.signers().getFirst();

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.archive;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.BlockHeader;
@@ -52,6 +53,7 @@ final class RandomHistory {
             case 5, 6, 7 -> isLeaderSlow = member == 0;
             case 8 -> appendIfAdmissible(chain.createEvidence(member));
             case 9, 10 -> replaceMember(member, "member-of-window-" + window);
+            case 18 -> appendIfAdmissible(chain.signSettings(Map.of("window", (long) window, "a", 0L)));
             case 11, 12, 13 -> chain.append(List.of(), List.of(), Handover.ROLLBACK);
             case 14, 15, 16, 17 -> {
                 chain.appendEntries(new ProducerId(member, window, member), chain.createEntries(1, 10));

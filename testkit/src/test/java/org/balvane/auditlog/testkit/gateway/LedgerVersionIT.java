@@ -18,6 +18,7 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
@@ -74,8 +75,10 @@ final class LedgerVersionIT {
         startNodes(node -> node.member() == LATE_MEMBER);
         for (NodeId node : cluster.getNodes()) {
             waitUntil(
-                    node + " is at ledger version 3",
-                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_ledger_version 3.0"));
+                    node + " is at the newest ledger version",
+                    () -> cluster.getProbe(node)
+                            .readMetrics()
+                            .contains("auditlog_ledger_version " + LedgerVersion.NEWEST + ".0"));
         }
         assertStreamQuota();
         revokeRunningGateway();

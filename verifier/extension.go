@@ -1,0 +1,60 @@
+package main
+
+import "sort"
+
+// extensionFlag is set in the encoded shard_count of a configuration that ends in an Extension.
+const extensionFlag = 0x8000
+
+type extension struct {
+	learners, retired memberSet
+	settings          map[string]uint64
+}
+
+func (d *decoder) readExtension() *extension {
+	e := &extension{d.readMemberSet(), d.readMemberSet(), map[string]uint64{}}
+	require(e.learners == memberSet{} && e.retired == memberSet{}, "the configuration has learners or retired members")
+	previousName := ""
+	for count := d.readUnsigned(4, 64); count > 0; count-- {
+		name := d.readString()
+		require(namePattern.MatchString(name) && name > previousName, "setting %.70q is malformed or out of order", name)
+		e.settings[name], previousName = d.readU64(), name
+	}
+	require(len(e.settings) > 0, "the configuration extension is present but empty")
+	return e
+}
+
+func appendShardCount(output []byte, shardCount uint64, encodedExtension []byte) []byte {
+	require(shardCount < extensionFlag, "shard_count %d is not in 1 to 1024", shardCount)
+	if encodedExtension != nil {
+		shardCount |= extensionFlag
+	}
+	return appendUnsigned(output, shardCount, 2)
+}
+
+// encodeExtensionJSON returns nil if the extension of configuration is absent or empty.
+func encodeExtensionJSON(configuration jsonObject) []byte {
+	if _, isPresent := configuration["extension"]; !isPresent {
+		return nil
+	}
+	object := configuration.getObject("extension")
+	require(len(getList[any](object, "learners"))+len(getList[any](object, "retired")) == 0, "the configuration has learners or retired members")
+	settings := object.getObject("settings")
+	if len(settings) == 0 {
+		return nil
+	}
+	var names []string
+	for name := range settings {
+		names = append(names, name)
+	}
+	sort.Strings(names)
+	output := new(encoder).writeMemberSet(memberSet{}).writeMemberSet(memberSet{}).writeInt(len(names), 4).output
+	for _, name := range names {
+		output = appendUnsigned(appendBytes(output, []byte(name)), settings.getUnsigned(name), 8)
+	}
+	return output
+}
+
+func (s *shardState) verifyExtension(c *configuration) {
+	require(c.extension == nil || s.ledgerVersion >= firstVersionWithExtension,
+		"the configuration of epoch %d has an extension, which ledger version %d lacks", c.epoch, s.ledgerVersion)
+}
