@@ -33,7 +33,8 @@ public record GapNotice(
         POSSIBLE_DUPLICATE("records that may be copies of saved ones were saved again"),
         CONNECTION_BROKEN("a connection broke, and its sender may not have sent each message once"),
         SENDER_REFUSED("a sender's TLS handshake was refused"),
-        STORE_LOST("the gateway's data directory does not continue its entries in the log");
+        STORE_LOST("the gateway's data directory does not continue its entries in the log"),
+        HISTORY_UNKNOWN("the gateway cannot tell whether an earlier data directory was lost");
 
         private final String description;
 

@@ -33,7 +33,6 @@ import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.SpoolRefusal;
-import org.balvane.auditlog.gateway.store.UnansweredRequests;
 import org.jspecify.annotations.Nullable;
 
 /** Seals and appends the entries of one request. It never blocks; a result fails with an {@link HttpError}. */
@@ -44,13 +43,19 @@ public final class Appender {
 
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
     private static final String UNSAFE_RETRY_ADVICE =
-            "A retry appends them again, because the request has no " + IDEMPOTENCY_KEY;
+            "A retry appends the records without an id again, because the request has no " + IDEMPOTENCY_KEY;
 
     /** Bounds the work of sealing one request, whose records are copied for each routing key. */
     private static final long MAX_COPIED_BYTES = 256 << 20;
 
     /** Sealing more copies than this would delay the other connections of the event loop. */
     private static final long MAX_INLINE_COPIED_BYTES = 32 * 1024;
+
+    /** Newest first. */
+    private static final List<ParserVersion> EARLIER_PARSERS = Stream.of(ParserVersion.values())
+            .filter(version -> version != ParserVersion.CURRENT)
+            .toList()
+            .reversed();
 
     private final GatewayFiles files;
     private final AuditLogClient client;
@@ -85,8 +90,12 @@ public final class Appender {
     /** Returns the receipt of each of the record's entries. */
     CompletableFuture<List<Receipt>> appendRecord(Call call, KeyedRecord record, ParserVersion version) {
         Idempotency idempotency = computeIdempotency(call, List.of(record));
-        // Nothing about a single entry without a key has to survive a restart, so it skips the spool's disk sync.
-        return idempotency == null && record.entries().size() == 1 && call.hasValidRoutingKey()
+        // Nothing about a single entry without a key or an id has to survive a restart, so it skips the spool's disk
+        // sync.
+        return idempotency == null
+                        && record.identity() == null
+                        && record.entries().size() == 1
+                        && call.hasValidRoutingKey()
                 ? appendUnspooled(record.entries().getFirst()).thenApply(List::of)
                 : appendSpooled(call, List.of(record), List.of(), idempotency, version, this::awaitReceipts);
     }
@@ -96,32 +105,7 @@ public final class Appender {
      * disk as they are iterated.
      */
     CompletableFuture<Iterator<Receipt>> appendBatch(Call call, BatchParser.Batch batch, ParserVersion version) {
-        boolean lacksIds = call.findParameter("id_pointer") != null
-                && !batch.records().isEmpty()
-                && batch.records().stream().allMatch(record -> record.identity() == null);
-        return lacksIds
-                ? appendBatchWithoutIds(call, batch, version)
-                : appendBatch(call, batch, version, computeIdempotency(call, batch.records()));
-    }
-
-    /** A caller that uses {@code id_pointer} retries without a key, and may send equal events in equal batches. */
-    private CompletableFuture<Iterator<Receipt>> appendBatchWithoutIds(
-            Call call, BatchParser.Batch batch, ParserVersion version) {
-        UnansweredRequests.Claim claim = spool.getUnansweredRequests()
-                .claimIdentity(
-                        call.caller(),
-                        computeIdempotency(call, "", batch.records()).contentHash());
-        return CompletableFuture.completedFuture(claim.getIdempotency())
-                .thenCompose(idempotency -> appendBatch(call, batch, version, idempotency))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        claim.release();
-                    }
-                });
-    }
-
-    private CompletableFuture<Iterator<Receipt>> appendBatch(
-            Call call, BatchParser.Batch batch, ParserVersion version, @Nullable Idempotency idempotency) {
+        Idempotency idempotency = computeIdempotency(call, batch.records());
         List<Spool.Group> notices = version == ParserVersion.CURRENT && call.hasValidRoutingKey()
                 ? createNotices(batch.unkeyedRecords(), idempotency)
                 : List.of();
@@ -145,11 +129,10 @@ public final class Appender {
     CompletableFuture<Reply> appendOrReplay(Call call, Function<ParserVersion, CompletableFuture<Reply>> append) {
         CompletableFuture<Reply> result =
                 CompletableFuture.completedFuture(ParserVersion.CURRENT).thenCompose(append);
-        // No earlier parser accepted record_pointer.
-        if (!call.headers().contains(IDEMPOTENCY_KEY) || call.uri().parameters().containsKey("record_pointer")) {
+        if (!call.headers().contains(IDEMPOTENCY_KEY)) {
             return result;
         }
-        for (ParserVersion version : List.of(ParserVersion.MULTIPLE_KEYS, ParserVersion.SINGLE_KEY)) {
+        for (ParserVersion version : EARLIER_PARSERS) {
             result = result.exceptionallyComposeAsync(
                     refusal -> isTemporary(refusal)
                                     || !spool.hasRequest(Objects.requireNonNull(computeIdempotency(call, List.of())))
@@ -172,8 +155,7 @@ public final class Appender {
         if (unkeyedRecords.isEmpty()) {
             return List.of();
         }
-        // Either all records of a batch have an identity, or none.
-        Idempotency identity = idempotency != null
+        Idempotency identity = idempotency != null || !hasIds(unkeyedRecords)
                 ? idempotency
                 : unkeyedRecords.stream()
                         .flatMap(record -> Stream.ofNullable(record.identity()))
@@ -218,7 +200,7 @@ public final class Appender {
                                 deadlineNanos,
                                 () -> "the entries stay spooled, and the gateway keeps sending them"
                                         + spool.describeLastProblem(positions))),
-                describeRetry(call, records, idempotency));
+                describeRetry(records, idempotency));
     }
 
     /** Returns the deadline of a new request. Refuses it while the disk is stalled, since its writes would pile up. */
@@ -312,21 +294,17 @@ public final class Appender {
         call.reservation().add(copiedBytes);
         Executor executor = copiedBytes > MAX_INLINE_COPIED_BYTES ? Thread::startVirtualThread : Runnable::run;
         return CompletableFuture.supplyAsync(() -> sealRecords(records, idempotency), executor)
-                .thenCompose(groups -> spool.offer(
-                        Stream.concat(groups.stream(), notices.stream()).toList()));
+                .thenCompose(request -> spool.offer(
+                        Stream.concat(Stream.of(request), notices.stream()).toList()));
     }
 
-    private List<Spool.Group> sealRecords(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
-        return idempotency != null
-                ? List.of(sealGroup(records.stream().flatMap(record -> record.entries().stream()), idempotency))
-                : records.stream()
-                        .flatMap(record -> record.entries().stream()
-                                .map(entry -> sealGroup(Stream.of(entry), record.identifyEntry(entry))))
-                        .toList();
-    }
-
-    private Spool.Group sealGroup(Stream<Entry> entries, @Nullable Idempotency idempotency) {
-        return new Spool.Group(entries.map(this::sealEntry).toList(), idempotency);
+    /** A record with an id is saved once, also if requests with different idempotency keys hold it. */
+    private Spool.Group sealRecords(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+        List<Spool.Group> entryGroups = records.stream()
+                .flatMap(record -> record.entries().stream()
+                        .map(entry -> new Spool.Group(List.of(sealEntry(entry)), record.identifyEntry(entry))))
+                .toList();
+        return new Spool.Group(List.of(), entryGroups, idempotency);
     }
 
     private CompletableFuture<SavedEntry> appendDirectly(Entry sealed) {
@@ -355,10 +333,6 @@ public final class Appender {
             return null;
         }
         FormatException.checkRange("the length of " + IDEMPOTENCY_KEY, key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
-        return computeIdempotency(call, key, records);
-    }
-
-    private static Idempotency computeIdempotency(Call call, String key, List<KeyedRecord> records) {
         Encoder routingKeys = new Encoder();
         records.forEach(record ->
                 routingKeys.writeList(record.entries().stream().map(Entry::key).toList()));
@@ -399,14 +373,15 @@ public final class Appender {
         });
     }
 
-    private static String describeRetry(Call call, List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+    private static String describeRetry(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
         if (idempotency != null) {
-            return "Retry with the same " + (call.headers().contains(IDEMPOTENCY_KEY) ? IDEMPOTENCY_KEY : "batch")
-                    + " to get their receipts";
+            return "Retry with the same " + IDEMPOTENCY_KEY + " to get their receipts";
         }
-        return records.stream().anyMatch(record -> record.identity() != null)
-                ? "Retry with id_pointer to get the receipts of the records that have an id"
-                : UNSAFE_RETRY_ADVICE;
+        return hasIds(records) ? "Retry with the same records to get their receipts" : UNSAFE_RETRY_ADVICE;
+    }
+
+    private static boolean hasIds(List<KeyedRecord> records) {
+        return records.stream().allMatch(record -> record.identity() != null);
     }
 
     private static HttpError createSpooledError(String detail, String retryAdvice) {

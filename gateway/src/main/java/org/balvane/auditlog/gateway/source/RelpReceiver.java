@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
@@ -23,7 +24,8 @@ import org.balvane.auditlog.gateway.store.Position;
  *
  * <p>Transaction numbers start again in each session, so they cannot identify a repeated message. A message whose data starts
  * with {@code id=ID} and a space is saved once, without that prefix. {@code process=ID} and a space may precede it; see {@link SyslogSession.State} and journal/source-losses.md.
- * The command {@code gap} reports that the sender has lost messages since the time in its data.
+ * The commands {@code gap} and {@code crash} report that the sender has lost messages since the time in their data. If a space and an id
+ * follow the time, a repeated command adds no second gap entry.
  */
 final class RelpReceiver {
     private static final int MAX_DIGIT_COUNT = 9;
@@ -34,13 +36,15 @@ final class RelpReceiver {
     private static final Pattern ID_PREFIX = Pattern.compile("id=[!-~]{1,128} ");
     private static final String PROCESS_FIELD = "process=";
     private static final Pattern PROCESS_PREFIX = Pattern.compile(PROCESS_FIELD + "[!-~]{0,64} ");
-    private static final Pattern GAP_START = Pattern.compile("\\d{1,18}");
+    private static final Pattern LOSS_REPORT = Pattern.compile("(\\d{1,18})( [!-~]{1,128})?");
     private static final int MAX_OFFER_BYTES = 8 * 1024;
     private static final String SUCCESS = "200 OK";
     /** Ends a silent session with a process id. A machine that is cut off or loses power sends no FIN or RST. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
 
     private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    private static final CompletableFuture<List<Position>> NO_POSITIONS = CompletableFuture.completedFuture(List.of());
 
     private final SyslogConnection connection;
     private final InputStream input;
@@ -100,7 +104,7 @@ final class RelpReceiver {
     }
 
     /** Returns the positions in the spool whose receipts show that the message is saved. */
-    private List<CompletableFuture<Position>> receiveMessage(InputStream data)
+    private CompletableFuture<List<Position>> receiveMessage(InputStream data)
             throws IOException, InterruptedException {
         String processPrefix =
                 new String(data.readNBytes(SyslogFrames.matchPrefix(data, PROCESS_PREFIX)), StandardCharsets.US_ASCII);
@@ -118,22 +122,25 @@ final class RelpReceiver {
             connection.recordMessage(SyslogSession.State.UNRELIABLE, "");
         }
         if (isEmpty) {
-            return List.of();
+            return NO_POSITIONS;
         }
         Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
-        CompletableFuture<Position> position = context.spool()
-                .putOnce(
-                        context.sealRecord(SyslogListener.SOURCE, connection.getKey(), message.data()),
-                        id.length() == 0 ? null : Idempotency.computeForRecord(connection.getSubject(), identity));
-        context.metrics().recordSourceRecords(SyslogListener.SOURCE, 1);
-        return message.lastPart() == null ? List.of(position) : List.of(message.lastPart(), position);
+        CompletableFuture<List<Position>> positions = new SourceBatch(context, SyslogListener.SOURCE)
+                .addRecord(connection.getKey(), message.data())
+                .submitOnce(id.length() == 0 ? null : Idempotency.computeForRecord(connection.getSubject(), identity));
+        return message.lastPart() == null
+                ? positions
+                : positions.thenCombine(
+                        message.lastPart(),
+                        (notices, lastPart) -> Stream.concat(notices.stream(), Stream.of(lastPart))
+                                .toList());
     }
 
     /** Returns whether the frame closes the session. */
     private boolean handleFrame(RelpResponder responder, String number, String command, int length)
             throws IOException, InterruptedException {
         InputStream data = new BoundedStream(input, length);
-        List<CompletableFuture<Position>> positions = List.of();
+        CompletableFuture<List<Position>> positions = NO_POSITIONS;
         String response;
         if (command.equals("syslog")) {
             positions = receiveMessage(new BufferedInputStream(data, SyslogFrames.MAX_PREFIX_LENGTH));
@@ -149,19 +156,14 @@ final class RelpReceiver {
                             + "\nrelp_software=auditlog\ncommands=syslog";
                 case "close" -> SUCCESS;
                 case "gap", "crash" -> {
-                    if (!GAP_START.matcher(offers).matches()) {
-                        yield "500 expected a Unix time in milliseconds";
+                    Matcher report = LOSS_REPORT.matcher(offers);
+                    if (!report.matches()) {
+                        yield "500 expected a Unix time in milliseconds, and optionally a space and an id";
                     }
-                    positions = List.of(
-                            command.equals("gap")
-                                    ? reportSenderLoss(
-                                            Cause.RECORD_TORN,
-                                            Long.parseLong(offers),
-                                            "has damaged messages in its queue")
-                                    : reportSenderLoss(
-                                            Cause.CONNECTION_BROKEN,
-                                            Long.parseLong(offers),
-                                            "has restarted after a crash"));
+                    positions = command.equals("gap")
+                            ? reportSenderLoss(
+                                    Cause.RECORD_TORN, report, "has damaged or missing messages in its queue")
+                            : reportSenderLoss(Cause.CONNECTION_BROKEN, report, "has restarted after a crash");
                     yield SUCCESS;
                 }
                 default -> "500 unknown command";
@@ -172,12 +174,21 @@ final class RelpReceiver {
         return command.equals("close");
     }
 
-    private CompletableFuture<Position> reportSenderLoss(Cause cause, long fromMillis, String detail)
+    /** {@code report} is a match of {@link #LOSS_REPORT}. */
+    private CompletableFuture<List<Position>> reportSenderLoss(Cause cause, Matcher report, String detail)
             throws InterruptedException {
+        Idempotency identity = report.group(2) == null
+                ? null
+                : Idempotency.computeForRecord(connection.getSubject(), Bytes.fromUtf8(cause + " " + report.group()));
+        List<Position> stored = identity == null ? null : context.spool().findPositions(identity);
+        if (stored != null) {
+            // A second batch would be dropped too, but logged and counted as a gap.
+            return CompletableFuture.completedFuture(stored);
+        }
+        long fromMillis = Math.min(Long.parseLong(report.group(1)), System.currentTimeMillis());
         return new SourceBatch(context, SyslogListener.SOURCE)
-                .addGap(cause, Math.min(fromMillis, System.currentTimeMillis()), connection.getSubject() + " " + detail)
-                .submitForPositions()
-                .thenApply(List::getFirst);
+                .addGap(cause, fromMillis, connection.getSubject() + " " + detail)
+                .submitOnce(identity);
     }
 
     /** Reads up to the data, or up to the trailer if there is no data. */

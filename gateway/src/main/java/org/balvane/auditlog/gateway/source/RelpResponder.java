@@ -18,7 +18,7 @@ final class RelpResponder implements AutoCloseable {
     /** A sender with a larger window is held back. */
     private static final int MAX_PENDING_COUNT = 1024;
 
-    private record Response(String text, List<CompletableFuture<Position>> positions, boolean isLast) {}
+    private record Response(String text, CompletableFuture<List<Position>> positions, boolean isLast) {}
 
     private final SyslogConnection connection;
     private final Spool spool;
@@ -35,7 +35,7 @@ final class RelpResponder implements AutoCloseable {
     }
 
     /** Sends {@code text} once {@code positions} are saved. The connection is closed after the last response. */
-    void addResponse(String text, List<CompletableFuture<Position>> positions, boolean isLast)
+    void addResponse(String text, CompletableFuture<List<Position>> positions, boolean isLast)
             throws InterruptedException {
         unsentCount.incrementAndGet();
         pending.put(new Response(text, positions, isLast));
@@ -62,9 +62,7 @@ final class RelpResponder implements AutoCloseable {
             while (true) {
                 Response response = pending.take();
                 if (isWritable) {
-                    for (CompletableFuture<Position> position : response.positions()) {
-                        spool.waitUntilSaved(position.join());
-                    }
+                    spool.waitUntilSaved(response.positions().join());
                 }
                 hasAcknowledgedAll = isWritable && response.isLast();
                 isWritable = isWritable && tryWrite(response.text());

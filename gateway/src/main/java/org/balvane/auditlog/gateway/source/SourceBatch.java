@@ -9,7 +9,9 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,15 +63,18 @@ final class SourceBatch {
     /** Waits for room in the spool, but not for the disk. A batch without records may use the spool's reserve. */
     void submit() throws InterruptedException {
         if (!entries.isEmpty() || !cursors.isEmpty()) {
-            var _ = submitForPositions();
+            var _ = submitOnce(null);
         }
     }
 
-    /** Like {@link #submit}. The result has the positions of the entries once they are durable. */
-    CompletableFuture<List<Position>> submitForPositions() throws InterruptedException {
+    /**
+     * Like {@link #submit}, but drops the batch if one with the same {@code idempotency} was submitted before. The result has the
+     * positions of the entries, or of the earlier batch's, once they are durable.
+     */
+    CompletableFuture<List<Position>> submitOnce(@Nullable Idempotency idempotency) throws InterruptedException {
         CompletableFuture<List<Position>> positions = entries.size() == gaps.size()
-                ? context.spool().putReserved(entries, cursors)
-                : context.spool().put(entries, cursors);
+                ? context.spool().putReserved(entries, cursors, idempotency)
+                : context.spool().put(entries, cursors, idempotency);
         context.metrics().recordSourceRecords(source, entries.size() - gaps.size());
         for (Gap gap : gaps) {
             context.metrics().recordGap(gap.notice());

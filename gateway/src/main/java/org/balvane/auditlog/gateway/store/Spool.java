@@ -23,8 +23,6 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Encodable;
-import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -48,24 +46,25 @@ public final class Spool {
     private static final long MAX_OFFERED_BYTES = 128 << 20;
     private static final long OFFERED_ENTRY_OVERHEAD_BYTES = 512;
 
-    /** Entries that {@link #offer} takes only once if they have an {@code idempotency}. */
-    public record Group(List<Entry> entries, @Nullable Idempotency idempotency) {}
+    /** Entries that the spool takes only once if they have an {@code idempotency}. Those of {@code subgroups} follow {@code entries}. */
+    public record Group(
+            List<Entry> entries,
+            List<Group> subgroups,
+            @Nullable Idempotency idempotency) {
+        public Group(List<Entry> entries, @Nullable Idempotency idempotency) {
+            this(entries, List.of(), idempotency);
+        }
+
+        private long estimateMemoryBytes() {
+            return computeLength(entries)
+                    + OFFERED_ENTRY_OVERHEAD_BYTES * entries.size()
+                    + subgroups.stream().mapToLong(Group::estimateMemoryBytes).sum();
+        }
+    }
 
     /** {@code write} runs on the writer thread and returns what to do once the batch is durable. */
     private interface Submission {
         Runnable write(Database.Batch batch);
-    }
-
-    private record StoredRequest(Hash contentHash, List<Position> positions) implements Encodable {
-        static StoredRequest readFrom(Decoder decoder) {
-            return new StoredRequest(
-                    decoder.readHash(), decoder.readList("position", Integer.MAX_VALUE, Position::readFrom));
-        }
-
-        @Override
-        public void writeTo(Encoder encoder) {
-            encoder.write(contentHash).writeList(positions);
-        }
     }
 
     private final Database database;
@@ -82,11 +81,8 @@ public final class Spool {
 
     private final Semaphore unwrittenBytes = new Semaphore(MAX_UNWRITTEN_BYTES);
     private final AtomicLong offeredBytes = new AtomicLong();
-    /** The requests of the batch being built. The database does not have the new ones yet. */
-    private final Map<Hash, StoredRequest> batchRequests = new HashMap<>();
-
+    private final RequestTable requests;
     private final Object cursorLock = new Object();
-    private final UnansweredRequests unansweredRequests = new UnansweredRequests();
 
     private long byteCount;
 
@@ -104,6 +100,7 @@ public final class Spool {
         this.database = database;
         this.receipts = receipts;
         this.maxBytes = maxBytes;
+        requests = new RequestTable(database);
         for (int shard = 0; shard < shardCount; shard++) {
             shards.add(new ShardQueue(
                     database, receipts, client, stream, earlierProducers, spool, shard, this::releaseBytes));
@@ -123,10 +120,6 @@ public final class Spool {
 
     public synchronized long getByteCount() {
         return byteCount;
-    }
-
-    public UnansweredRequests getUnansweredRequests() {
-        return unansweredRequests;
     }
 
     public long getMaxBytes() {
@@ -192,10 +185,7 @@ public final class Spool {
             return CompletableFuture.failedFuture(new SpoolRefusal(
                     SpoolRefusal.Reason.FULL, "over " + MAX_OFFERED_BYTES + " bytes wait for the gateway's disk"));
         }
-        long length = groups.stream()
-                .mapToLong(group -> computeLength(group.entries())
-                        + OFFERED_ENTRY_OVERHEAD_BYTES * group.entries().size())
-                .sum();
+        long length = groups.stream().mapToLong(Group::estimateMemoryBytes).sum();
         offeredBytes.addAndGet(length);
         CompletableFuture<List<Position>> result = new CompletableFuture<>();
         submissions.add(batch -> {
@@ -211,26 +201,34 @@ public final class Spool {
 
     /**
      * Waits for room and queues {@code entries}, without waiting for the disk. {@code cursors} are stored by name atomically with
-     * them; an empty one is deleted. The result has the positions of the entries once they are durable.
+     * them; an empty one is deleted. The result has the positions of the entries once they are durable. If entries with the same
+     * {@code idempotency} key were taken before, it drops these and the cursors, and the result has the original positions.
      */
-    public CompletableFuture<List<Position>> put(List<Entry> entries, Map<Bytes, Bytes> cursors)
+    public CompletableFuture<List<Position>> put(
+            List<Entry> entries, Map<Bytes, Bytes> cursors, @Nullable Idempotency idempotency)
             throws InterruptedException {
         database.waitForReserve();
-        return putWithin(maxUnreservedBytes, entries, cursors);
+        return putWithin(maxUnreservedBytes, new Group(entries, idempotency), cursors);
     }
 
     /** Like {@link #put}, but may use the reserve, so that a backlog of records does not block the caller. */
-    public CompletableFuture<List<Position>> putReserved(List<Entry> entries, Map<Bytes, Bytes> cursors)
+    public CompletableFuture<List<Position>> putReserved(
+            List<Entry> entries, Map<Bytes, Bytes> cursors, @Nullable Idempotency idempotency)
             throws InterruptedException {
-        return putWithin(maxBytesWithReserve, entries, cursors);
+        return putWithin(maxBytesWithReserve, new Group(entries, idempotency), cursors);
     }
 
-    private CompletableFuture<List<Position>> putWithin(long limitBytes, List<Entry> entries, Map<Bytes, Bytes> cursors)
+    private CompletableFuture<List<Position>> putWithin(long limitBytes, Group group, Map<Bytes, Bytes> cursors)
             throws InterruptedException {
         CompletableFuture<List<Position>> result = new CompletableFuture<>();
-        submitWhenRoom(computeLength(entries), limitBytes, batch -> {
-            List<Position> positions = addEntries(batch, entries);
-            cursors.forEach((name, cursor) -> writeCursor(batch, name, cursor));
+        int length = computeLength(group.entries());
+        submitWhenRoom(length, limitBytes, batch -> {
+            if (findRow(group) == null) {
+                cursors.forEach((name, cursor) -> writeCursor(batch, name, cursor));
+            } else {
+                releaseBytes(length);
+            }
+            List<Position> positions = addGroup(batch, group);
             return () -> result.complete(positions);
         });
         return result;
@@ -244,41 +242,28 @@ public final class Spool {
         }
     }
 
-    /**
-     * Like {@link #put}, for entries of one routing key. The result has the last position once they are durable. If entries with the same
-     * {@code idempotency} key were taken before, it drops these, and the result has the original position.
-     */
-    public CompletableFuture<Position> putOnce(List<Entry> entries, @Nullable Idempotency idempotency)
+    /** Like {@link #put}, for entries of one routing key. The result has the last position. */
+    public CompletableFuture<Position> putOnce(List<Entry> entries, Idempotency idempotency)
             throws InterruptedException {
-        CompletableFuture<Position> result = new CompletableFuture<>();
-        int length = computeLength(entries);
-        database.waitForReserve();
-        submitWhenRoom(length, maxUnreservedBytes, batch -> {
-            if (idempotency != null && findRequest(idempotency) != null) {
-                releaseBytes(length);
-            }
-            Position position = addGroup(batch, new Group(entries, idempotency)).getLast();
-            return () -> result.complete(position);
-        });
-        return result;
+        return put(entries, Map.of(), idempotency).thenApply(List::getLast);
     }
 
     /** Returns whether a request was taken under the key of {@code idempotency}. It reads the disk. */
     public boolean hasRequest(Idempotency idempotency) {
-        return readRequest(idempotency) != null;
+        return requests.readRow(idempotency) != null;
     }
 
     /** Returns the positions of the request that was taken with the key and content of {@code idempotency}, or null. It reads the disk. */
     public @Nullable List<Position> findPositions(Idempotency idempotency) {
-        StoredRequest request = readRequest(idempotency);
+        RequestTable.Row request = requests.readRow(idempotency);
         return request != null && idempotency.hasContentHash(request.contentHash()) ? request.positions() : null;
     }
 
-    /** Blocks until the receipt of {@code position} is stored, also while the shard rejects the spool's producer. */
-    public void waitUntilSaved(Position position) throws InterruptedException {
+    /** Blocks until the receipts of {@code positions} are stored, also while a shard rejects the spool's producer. */
+    public void waitUntilSaved(List<Position> positions) throws InterruptedException {
         while (true) {
             try {
-                awaitSaved(List.of(position)).get();
+                awaitSaved(positions).get();
                 return;
             } catch (ExecutionException _) {
                 Thread.sleep(POLL_INTERVAL);
@@ -385,7 +370,7 @@ public final class Spool {
         }
         List<Runnable> completions = new ArrayList<>();
         database.write(batch -> pending.forEach(submission -> completions.add(submission.write(batch))));
-        batchRequests.clear();
+        requests.finishBatch();
         List<Runnable> publications =
                 shards.stream().map(ShardQueue::preparePublication).toList();
         unsynced.add(() -> {
@@ -401,55 +386,48 @@ public final class Spool {
 
     private List<Position> admitGroups(Database.Batch batch, List<Group> groups) throws SpoolRefusal {
         List<Entry> newEntries = new ArrayList<>();
-        Set<Hash> seenKeys = new HashSet<>();
-        for (Group group : groups) {
-            Idempotency idempotency = group.idempotency();
-            if (idempotency == null || (seenKeys.add(idempotency.keyHash()) && !loadRequest(idempotency))) {
-                newEntries.addAll(group.entries());
-            }
-        }
+        collectNewEntries(groups, new HashSet<>(), newEntries);
         reserveCapacity(newEntries);
         List<Position> positions = new ArrayList<>();
         groups.forEach(group -> positions.addAll(addGroup(batch, group)));
         return positions;
     }
 
-    private @Nullable StoredRequest findRequest(Idempotency idempotency) {
-        return batchRequests.computeIfAbsent(idempotency.keyHash(), _ -> readRequest(idempotency));
+    private void collectNewEntries(List<Group> groups, Set<Hash> seenKeys, List<Entry> newEntries) throws SpoolRefusal {
+        for (Group group : groups) {
+            Idempotency idempotency = group.idempotency();
+            if (idempotency == null || (seenKeys.add(idempotency.keyHash()) && !wasTaken(idempotency))) {
+                newEntries.addAll(group.entries());
+                collectNewEntries(group.subgroups(), seenKeys, newEntries);
+            }
+        }
     }
 
-    private @Nullable StoredRequest readRequest(Idempotency idempotency) {
-        Bytes stored = database.find(Table.REQUESTS, idempotency.keyHash().toBytes());
-        return stored == null ? null : Decoder.decode(stored, StoredRequest::readFrom);
-    }
-
-    /** Returns whether the request was taken before, in which case {@link #batchRequests} now has it. */
-    private boolean loadRequest(Idempotency idempotency) throws SpoolRefusal {
-        StoredRequest request = findRequest(idempotency);
-        if (request != null && !idempotency.hasContentHash(request.contentHash())) {
+    private boolean wasTaken(Idempotency idempotency) throws SpoolRefusal {
+        RequestTable.Row row = requests.findRow(idempotency);
+        if (row != null && !idempotency.hasContentHash(row.contentHash())) {
             throw new SpoolRefusal(
                     SpoolRefusal.Reason.KEY_REUSED, "the Idempotency-Key was used for other entries or routing keys");
         }
-        return request != null;
+        return row != null;
+    }
+
+    private RequestTable.@Nullable Row findRow(Group group) {
+        return group.idempotency() == null ? null : requests.findRow(group.idempotency());
     }
 
     private List<Position> addGroup(Database.Batch batch, Group group) {
-        Idempotency idempotency = group.idempotency();
-        if (idempotency == null) {
-            return addEntries(batch, group.entries());
+        RequestTable.Row row = findRow(group);
+        if (row != null) {
+            return row.positions();
         }
-        return batchRequests
-                .computeIfAbsent(idempotency.keyHash(), keyHash -> {
-                    StoredRequest request =
-                            new StoredRequest(idempotency.contentHash(), addEntries(batch, group.entries()));
-                    batch.put(Table.REQUESTS, keyHash.toBytes(), request.encode());
-                    return request;
-                })
-                .positions();
-    }
-
-    private List<Position> addEntries(Database.Batch batch, List<Entry> entries) {
-        return entries.stream().map(entry -> getQueue(entry).add(batch, entry)).toList();
+        List<Position> positions = new ArrayList<>(group.entries().size());
+        group.entries().forEach(entry -> positions.add(getQueue(entry).add(batch, entry)));
+        group.subgroups().forEach(subgroup -> positions.addAll(addGroup(batch, subgroup)));
+        if (group.idempotency() != null) {
+            requests.addRow(batch, group.idempotency(), positions);
+        }
+        return positions;
     }
 
     private void reserveCapacity(List<Entry> entries) throws SpoolRefusal {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,9 +28,6 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.GatewaySetup;
@@ -40,7 +38,6 @@ import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
-import org.balvane.auditlog.gateway.store.UnansweredRequests;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -52,14 +49,11 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the append path in this process, where a test can write the rows of earlier releases and block the database. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class AppenderIT {
     private static final Bytes CALLER = Bytes.fromUtf8("caller");
-    /** A batch with malformed records adds one entry to each shard. */
-    private static final int NOTICE_COUNT = 1;
 
     @TempDir
     private static Path root;
@@ -165,106 +159,42 @@ final class AppenderIT {
                 .hasMessageContaining("used for other entries or routing keys");
     }
 
-    /** The earlier release identified each part by its predecessor. */
-    @ParameterizedTest
-    @ValueSource(strings = {"{\"id\":2,\"text\":\"%s\"}", "[{\"id\":3,\"text\":\"%s\"}]"})
-    void recognizesAnOversizeRecordThatAnEarlierReleaseStored(String template) throws Exception {
-        String first = "{\"id\":1}";
-        String oversize = template.formatted("x".repeat(Limits.MAX_ENTRY_BYTES));
-        Idempotency identity = null;
-        for (String part : List.of(
-                first, oversize.substring(0, Limits.MAX_ENTRY_BYTES), oversize.substring(Limits.MAX_ENTRY_BYTES))) {
-            Bytes data = Bytes.fromUtf8(part);
-            identity = identity == null
-                    ? Idempotency.computeForRecord(CALLER.toUtf8(), data)
-                    : identity.computeSuccessor(data);
-            spool.offer(List.of(new Spool.Group(List.of(new Entry(CALLER, data)), identity.computeForKey(CALLER))))
-                    .thenCompose(spool::awaitSaved)
-                    .get();
-        }
-        long receiptCount = receipts.getStoredCount();
-
-        appendBatch(
-                60,
-                new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON),
-                "/?id_pointer=/id&on_invalid=save",
-                first + "\n" + oversize);
-
-        assertThat(receipts.getStoredCount())
-                .as("receipt count after the retry")
-                .isEqualTo(receiptCount);
-    }
-
-    /** The earlier release split a malformed body by lines, and so kept the space. */
     @Test
-    void recognizesAMalformedBodyThatAnEarlierReleaseStored() throws Exception {
-        Bytes first = Bytes.fromUtf8("{\"id\":7} ");
-        Bytes second = Bytes.fromUtf8("{\"id\":");
-        Idempotency identity = Idempotency.computeForRecord(CALLER.toUtf8(), first);
-        spool.offer(List.of(
-                        new Spool.Group(List.of(new Entry(CALLER, first)), identity.computeForKey(CALLER)),
-                        new Spool.Group(
-                                List.of(new Entry(CALLER, second)),
-                                identity.computeSuccessor(second).computeForKey(CALLER))))
-                .thenCompose(spool::awaitSaved)
-                .get();
-
-        appendBatch(
-                60,
-                new DefaultHttpHeaders().set("Content-Type", Reply.JSON),
-                "/?id_pointer=/id&on_invalid=save",
-                first.toUtf8() + "\n" + second.toUtf8());
-
-        assertThat(spool.hasRequest(Idempotency.computeForRecord(CALLER.toUtf8(), Bytes.fromUtf8("{\"id\":7}"))
-                        .computeForKey(CALLER)))
-                .as("second copy of the first record")
-                .isFalse();
-    }
-
-    @Test
-    void savesABatchWithoutIdsOnceForEachSuccess() throws Exception {
+    void savesEachOfTwoEqualRequestsWithoutAnIdOrAKey() throws Exception {
         long receiptCount = receipts.getStoredCount();
         // Each sync takes this monitor.
         Object monitor = database;
         synchronized (monitor) {
-            assertThatThrownBy(() -> appendBatchWithoutIds(1, "first\nsecond"))
-                    .hasMessageContaining("wait for the gateway's disk");
+            assertThatThrownBy(() -> appendWithIdPointer(1, new DefaultHttpHeaders(), "{}"))
+                    .hasMessageContaining("A retry appends the records without an id again");
         }
-        spool.flush();
 
-        appendBatchWithoutIds(60, "first\nsecond");
-        assertThat(receipts.getStoredCount()).as("after the retry").isEqualTo(receiptCount + 2 + NOTICE_COUNT);
+        appendWithIdPointer(60, new DefaultHttpHeaders(), "{}");
 
-        appendBatchWithoutIds(60, "first\nsecond");
-        assertThat(receipts.getStoredCount())
-                .as("after an equal batch")
-                .isEqualTo(receiptCount + 2 * (2 + NOTICE_COUNT));
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount + 2);
     }
 
     @Test
-    void givesConcurrentEqualRequestsDifferentIdentities() {
-        UnansweredRequests requests = spool.getUnansweredRequests();
-        UnansweredRequests.Claim failed = requests.claimIdentity("caller", Hash.ZERO);
-        spool.flush();
-        failed.release();
-
-        assertThat(requests.claimIdentity("other", Hash.ZERO).getIdempotency()).isNotEqualTo(failed.getIdempotency());
-        assertThat(requests.claimIdentity("caller", Hash.ZERO).getIdempotency()).isEqualTo(failed.getIdempotency());
-        assertThat(requests.claimIdentity("caller", Hash.ZERO).getIdempotency()).isNotEqualTo(failed.getIdempotency());
-    }
-
-    /** See journal/id-pointer-retry-repeats-records.md. */
-    @Test
-    @ExpectedFailure(message = "after the retry of a lost response")
-    void savesABatchWithoutIdsOnceIfItsResponseIsLost() throws Exception {
-        var _ = appendBatchWithoutIds(60, "lost");
+    void savesARecordWithAnIdOnceUnderAnyIdempotencyKey() throws Exception {
         long receiptCount = receipts.getStoredCount();
+        Idempotency identity = Idempotency.computeForRecord(CALLER.toUtf8(), Bytes.fromUtf8("event"));
+        KeyedRecord record = KeyedRecord.create(Bytes.fromUtf8("event"), List.of(), CALLER, identity);
+        Appender appender = new Appender(loadFiles(60), client, spool, receipts);
+        Set<Long> indexes = new HashSet<>();
 
-        appendBatchWithoutIds(60, "lost");
+        for (String key : List.of("", "", "first-key", "second-key", "first-key")) {
+            HttpHeaders headers = new DefaultHttpHeaders();
+            if (!key.isEmpty()) {
+                headers.set(Appender.IDEMPOTENCY_KEY, key);
+            }
+            indexes.add(appender.appendRecord(createCall(headers, "/", ""), record, ParserVersion.CURRENT)
+                    .get()
+                    .getFirst()
+                    .index());
+        }
 
-        assertThat(receipts.getStoredCount())
-                .as("after the retry of a lost response")
-                .isEqualTo(receiptCount);
+        assertThat(indexes).hasSize(1);
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount + 1);
     }
 
     @Test
@@ -295,12 +225,9 @@ final class AppenderIT {
                 .hasMessageContaining("keeps sending them (");
     }
 
-    private static Reply appendBatchWithoutIds(int timeoutSeconds, String text) throws Exception {
+    private static Reply appendWithIdPointer(int timeoutSeconds, HttpHeaders headers, String text) throws Exception {
         return appendBatch(
-                timeoutSeconds,
-                new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON),
-                "/?id_pointer=/id&on_invalid=save",
-                text);
+                timeoutSeconds, headers.set("Content-Type", Reply.NDJSON), "/?id_pointer=/id&on_invalid=save", text);
     }
 
     private static GatewayFiles loadFiles(int timeoutSeconds) throws IOException {
@@ -318,21 +245,24 @@ final class AppenderIT {
 
     private static Reply appendBatch(int timeoutSeconds, HttpHeaders headers, String uri, String text)
             throws Exception {
+        return new AppendEndpoints(
+                        new Appender(loadFiles(timeoutSeconds), client, spool, receipts),
+                        new ReceiptWriter(client::getConfigurations))
+                .appendBatch(createCall(headers, uri, text))
+                .get(timeoutSeconds + 20L, TimeUnit.SECONDS);
+    }
+
+    private static Call createCall(HttpHeaders headers, String uri, String text) {
         MemoryBudget.Reservation reservation =
                 new MemoryBudget().openAccount(() -> {}).createReservation();
         RequestBody body = new RequestBody(reservation);
         body.append(Unpooled.wrappedBuffer(Bytes.fromUtf8(text).toByteArray()));
-        Call call = new Call(
+        return new Call(
                 CALLER.toUtf8(),
                 headers,
                 new QueryStringDecoder(uri),
                 Pattern.compile("").matcher(""),
                 body,
                 reservation);
-        return new AppendEndpoints(
-                        new Appender(loadFiles(timeoutSeconds), client, spool, receipts),
-                        new ReceiptWriter(client::getConfigurations))
-                .appendBatch(call)
-                .get(timeoutSeconds + 20L, TimeUnit.SECONDS);
     }
 }

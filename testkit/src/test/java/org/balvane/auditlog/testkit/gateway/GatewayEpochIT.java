@@ -165,7 +165,8 @@ final class GatewayEpochIT {
                     1,
                     1 << 20,
                     supervisor);
-            List<Position> positions = spool.put(List.of(new Entry(Bytes.EMPTY, Bytes.fromUtf8("waiting"))), Map.of())
+            List<Position> positions = spool.put(
+                            List.of(new Entry(Bytes.EMPTY, Bytes.fromUtf8("waiting"))), Map.of(), null)
                     .get();
 
             GatewayProcess.waitUntil(

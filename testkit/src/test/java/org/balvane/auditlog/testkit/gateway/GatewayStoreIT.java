@@ -20,7 +20,6 @@ import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -239,36 +238,6 @@ final class GatewayStoreIT {
             }
         } finally {
             restoreSettings(3);
-        }
-    }
-
-    /** See journal/id-pointer-retry-repeats-records.md. */
-    @Test
-    @ExpectedFailure(message = "after the retry of a batch that a restart interrupted")
-    void savesABatchWithoutIdsOnceIfTheGatewayRestartsBeforeItsRetry() throws Exception {
-        try (GatewayProcess gateway = new GatewayProcess(
-                        cluster, 2, "data_directory = 'restarted'", "stream = 7000", "http.timeout_seconds = 1")
-                .start()) {
-            Callable<HttpResponse<String>> postWithoutIds = () -> gateway.post(
-                    "/v1/batches?id_pointer=/id&on_invalid=save",
-                    "{}",
-                    "Content-Type",
-                    "application/x-ndjson",
-                    "Routing-Key",
-                    "restarted");
-            saveBatch(gateway, "first");
-            spoolAndKill(gateway, postWithoutIds);
-
-            gateway.start();
-            waitUntil("the retry succeeds", () -> postWithoutIds.call().statusCode() == 200);
-
-            assertThat(gateway.readOwnEntries("restarted"))
-                    .as("after the retry of a batch that a restart interrupted")
-                    .containsExactly("{}");
-        } finally {
-            new GatewayProcess(
-                            cluster, 2, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")
-                    .close();
         }
     }
 

@@ -1,0 +1,64 @@
+package org.balvane.auditlog.gateway.store;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.gateway.store.Database.Table;
+import org.jspecify.annotations.Nullable;
+
+/** The positions of the entries that a spool has taken under each {@link Idempotency}. Only {@link #readRow} is thread-safe. */
+final class RequestTable {
+    /** {@code createdMillis} is the Unix time at which the spool took the entries, or 0 in a row of a release before 0.5.0. */
+    record Row(Hash contentHash, List<Position> positions, long createdMillis) implements Encodable {
+        static Row readFrom(Decoder decoder) {
+            return new Row(
+                    decoder.readHash(),
+                    decoder.readList("position", Integer.MAX_VALUE, Position::readFrom),
+                    decoder.getRemainingLength() == 0 ? 0 : decoder.readI64());
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(contentHash).writeList(positions).writeI64(createdMillis);
+        }
+    }
+
+    private final Database database;
+    /** By key hash, what the batch in progress has read or added. The database does not have the added rows yet. */
+    private final Map<Hash, Optional<Row>> batchRows = new HashMap<>();
+
+    RequestTable(Database database) {
+        this.database = database;
+    }
+
+    /** Reads the database, which lacks the rows of the batch in progress. */
+    @Nullable
+    Row readRow(Idempotency idempotency) {
+        Bytes stored = database.find(Table.REQUESTS, idempotency.keyHash().toBytes());
+        return stored == null ? null : Decoder.decode(stored, Row::readFrom);
+    }
+
+    @Nullable
+    Row findRow(Idempotency idempotency) {
+        return batchRows
+                .computeIfAbsent(idempotency.keyHash(), _ -> Optional.ofNullable(readRow(idempotency)))
+                .orElse(null);
+    }
+
+    void addRow(Database.Batch batch, Idempotency idempotency, List<Position> positions) {
+        Row row = new Row(idempotency.contentHash(), positions, System.currentTimeMillis());
+        batchRows.put(idempotency.keyHash(), Optional.of(row));
+        batch.put(Table.REQUESTS, idempotency.keyHash().toBytes(), row.encode());
+    }
+
+    /** Must follow the write of each batch. */
+    void finishBatch() {
+        batchRows.clear();
+    }
+}
