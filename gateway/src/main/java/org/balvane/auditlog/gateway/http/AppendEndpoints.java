@@ -5,12 +5,12 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.receipt.Receipt;
-import org.balvane.auditlog.gateway.JsonRecords;
 import tools.jackson.databind.JsonNode;
 
 /** The endpoints that append. Each checks its whole request before it appends anything. */

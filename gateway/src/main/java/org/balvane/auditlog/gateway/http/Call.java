@@ -11,10 +11,10 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.input.UnsplittableInputs;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.gateway.JsonRecords;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.gateway.JsonRecords;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 

@@ -3,11 +3,11 @@ package org.balvane.auditlog.gateway.http;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.client.input.InputRecord;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.gateway.JsonRecords;
 import tools.jackson.databind.JsonNode;
 
 /** Splits a batch by the rules of {@link ParserVersion#SINGLE_KEY}. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.balvane.auditlog.client.input.InputRecord;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
@@ -15,7 +16,6 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
-import org.balvane.auditlog.gateway.JsonRecords;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the records of one file into the spool, each batch atomically with the cursor and the fingerprints. */

@@ -3,9 +3,9 @@ package org.balvane.auditlog.gateway.source;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.gateway.JsonRecords;
 
 /** Finds the record boundaries in a line that is not valid JSON. See journal/torn-json-record-has-no-gap.md. */
 final class TornJson {

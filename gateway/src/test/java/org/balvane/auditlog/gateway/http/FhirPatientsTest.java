@@ -2,8 +2,8 @@ package org.balvane.auditlog.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.gateway.JsonRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

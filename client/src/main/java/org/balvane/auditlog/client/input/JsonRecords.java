@@ -1,4 +1,4 @@
-package org.balvane.auditlog.gateway;
+package org.balvane.auditlog.client.input;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -138,7 +138,7 @@ public final class JsonRecords {
         }
     }
 
-    private static JsonParser createParser(Bytes text) {
+    public static JsonParser createParser(Bytes text) {
         // The parser would decode these encodings, but records are stored unchanged and served as UTF-8.
         if (hasWideEncoding(text)) {
             throw createError(null, "the text is UTF-16 or UTF-32; expected UTF-8");

@@ -1,0 +1,32 @@
+package org.balvane.auditlog.client.event;
+
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event of a record.
+ *
+ * @param slices the consecutive parts of {@link #data}. The events of a Bundle share the slices of the resources that they refer to
+ * @param id the FHIR resource's own id, or null
+ * @param time when it happened, or null if it does not say
+ * @param patients distinct, in the order in which the event names them
+ */
+public record AuditEvent(
+        List<Bytes> slices, @Nullable String id, @Nullable TimeSpan time, List<PatientId> patients) {
+    /** Returns a record that holds no other event, and from which the extractor reads the same id, time and patients. */
+    public Bytes data() {
+        if (slices.size() == 1) {
+            return slices.getFirst();
+        }
+        Encoder data = new Encoder(Math.toIntExact(getLength()));
+        slices.forEach(data::writeRaw);
+        return data.toBytes();
+    }
+
+    /** Returns the length of {@link #data} without building it. */
+    public long getLength() {
+        return slices.stream().mapToLong(Bytes::length).sum();
+    }
+}

@@ -1,0 +1,109 @@
+package org.balvane.auditlog.client.event;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.client.event.Region.BundleEntry;
+import org.balvane.auditlog.format.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the audit events of a record, and the patients and time of each. It reads FHIR's JSON and ATNA's XML, alone or inside a
+ * syslog message, a Bundle, other JSON or a JSON string. The gateway selects routing keys with it, and a lookup applies it to each
+ * entry that it opens, so both agree on whom an entry concerns. It accepts any bytes, and is thread-safe.
+ */
+public final class EventExtractor {
+    private static final Bytes PLACEHOLDER = Bytes.fromUtf8("null");
+
+    /** Text between events that holds no information. */
+    private static final Pattern SEPARATORS = Pattern.compile("[\\s\\[\\],\\uFEFF]*+");
+
+    private final ExtractionBudget budget;
+    private final @Nullable String defaultServer;
+    private final List<AuditEvent> events = new ArrayList<>();
+    private final List<AuditEvent> remainders = new ArrayList<>();
+
+    private EventExtractor(ExtractionBudget budget, @Nullable String defaultServer) {
+        this.budget = budget;
+        this.defaultServer = defaultServer;
+    }
+
+    public static Extraction extractEvents(Bytes record) {
+        return extractEvents(record, null);
+    }
+
+    /**
+     * {@code defaultServer} is the result of {@link PatientId#normalizeServer} for the FHIR server that the record's relative
+     * references mean, or null. The data of each FHIR event that depends on it states it.
+     */
+    public static Extraction extractEvents(Bytes record, @Nullable String defaultServer) {
+        ExtractionBudget budget = new ExtractionBudget();
+        List<Region> regions = RegionScanner.findRegions(record, budget);
+        if (regions.isEmpty()) {
+            return budget.isComplete() ? Extraction.EMPTY : new Extraction(List.of(), List.of(), false);
+        }
+        EventExtractor extractor = new EventExtractor(budget, defaultServer);
+        extractor.readContainer(record, regions);
+        return new Extraction(extractor.events, extractor.remainders, budget.isComplete());
+    }
+
+    private void readContainer(Bytes container, List<Region> regions) {
+        int eventCount = events.size();
+        int remainderCount = remainders.size();
+        regions.forEach(this::readRegion);
+        List<Bytes> gaps = findGaps(container, regions);
+        boolean hasEnvelope =
+                gaps.stream().anyMatch(gap -> !SEPARATORS.matcher(gap.toUtf8()).matches());
+        AuditEvent last = events.getLast();
+        if (events.size() == eventCount + 1
+                && remainders.size() == remainderCount
+                && (hasEnvelope || !(regions.getFirst() instanceof Region.Bundle))
+                && (defaultServer == null || last.slices().size() == 1)) {
+            events.set(eventCount, new AuditEvent(List.of(container), last.id(), last.time(), last.patients()));
+        } else if (hasEnvelope) {
+            List<Bytes> slices = new ArrayList<>();
+            gaps.forEach(gap -> slices.addAll(List.of(PLACEHOLDER, gap)));
+            remainders.add(new AuditEvent(slices.subList(1, slices.size()), null, null, List.of()));
+        }
+    }
+
+    /** Returns the slices of {@code container} before, between and after {@code regions}. */
+    private static List<Bytes> findGaps(Bytes container, List<Region> regions) {
+        List<Bytes> gaps = new ArrayList<>();
+        int offset = 0;
+        for (Region region : regions) {
+            int start = region.data().offset() - container.offset();
+            gaps.add(container.slice(offset, start - offset));
+            offset = start + region.data().length();
+        }
+        gaps.add(container.slice(offset, container.length() - offset));
+        return gaps;
+    }
+
+    private void readRegion(Region region) {
+        switch (region) {
+            case Region.FhirEvent event ->
+                events.add(new BundleSplitter(List.of(), defaultServer, budget).readEvent(event.data(), null));
+            case Region.AtnaMessage message -> events.add(AtnaReader.readEvent(message.data(), budget));
+            case Region.WrappedText wrapped -> readContainer(wrapped.text(), wrapped.regions());
+            case Region.Bundle bundle -> readBundle(bundle);
+        }
+    }
+
+    private void readBundle(Region.Bundle bundle) {
+        String server = bundle.selfUrl() == null ? null : FhirUrls.findSearchServer(bundle.selfUrl());
+        BundleSplitter splitter = new BundleSplitter(bundle.entries(), server == null ? defaultServer : server, budget);
+        for (BundleEntry entry : bundle.entries()) {
+            if (entry.regions().size() == 1 && entry.relativeUrl().startsWith("AuditEvent/")) {
+                events.add(splitter.readEvent(entry.regions().getFirst().data(), entry.fullUrl()));
+            } else if (!entry.regions().isEmpty()) {
+                readContainer(entry.data(), entry.regions());
+            }
+        }
+        for (BundleEntry entry : bundle.entries()) {
+            if (entry.regions().isEmpty() && !splitter.isReferenced(entry)) {
+                remainders.add(splitter.readRemainder(entry));
+            }
+        }
+    }
+}
