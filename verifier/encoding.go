@@ -25,6 +25,8 @@ const (
 	tagLedgerState       = 9
 	tagLedgerUpgrade     = 10
 	tagClientRevocation  = 11
+	tagCustody           = 16
+	tagRangeIndex        = 17
 )
 
 func buildMessage(tag byte, parts ...[]byte) []byte {

@@ -52,7 +52,7 @@ type anchor struct {
 }
 
 func (d *decoder) readRecord() record {
-	tag := d.readUnsigned(1, 7)
+	tag := d.readU8()
 	start := d.remaining
 	switch tag {
 	case 0:
@@ -70,8 +70,13 @@ func (d *decoder) readRecord() record {
 		return anchor{d.readCheckpoint(), d.readMemberSignatures()}
 	case 6:
 		return ledgerUpgrade{d.readU32(), d.readLedgerVersion(), d.getBytesSince(start), d.readMemberSignatures()}
-	default:
+	case 7:
 		return clientRevocation{d.readClientID(), d.getBytesSince(start), d.readPublicKey(), d.readSignature()}
+	case 9:
+		return d.readCustodyCertificate()
+	default:
+		require(tag == 10, "record tag %d is unknown", tag)
+		return indexCertificate{d.readRangeDescriptor(), d.readU32(), d.getBytesSince(start), d.readMemberSignatures()}
 	}
 }
 
@@ -175,6 +180,7 @@ func (next signedConfiguration) applyRecord(state *shardState, _ *blockHeader) {
 	for member, name := range next.memberNames {
 		if name != previous.memberNames[member] {
 			state.reputation.members[member] = memberReputation{score: initialScore}
+			state.ranges.holders.remove(member)
 		}
 	}
 	for client := range state.clientKeys {

@@ -19,6 +19,7 @@ type shardState struct {
 	anchors       map[int]anchorPosition
 	reputation    *reputation
 	centrality    *centrality // Nil except in ledger version 3.
+	ranges        certifiedRanges
 }
 
 // revocation has the epoch of its record, and the number of its member's earlier ones.
@@ -73,7 +74,7 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	}
 	memberSectionsEnd := 3 + sectionsPerMember*memberCount
 	expectedCount := memberSectionsEnd
-	if s.ledgerVersion == onlyVersionWithRoundTrips {
+	if s.ledgerVersion == onlyVersionWithRoundTrips || s.ledgerVersion >= firstVersionWithRanges {
 		expectedCount++
 	}
 	require(len(sections) == expectedCount, "the state has %d sections, expected %d", len(sections), expectedCount)
@@ -84,6 +85,9 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	s.reputation = decodeAll(sections[2], func(d *decoder) *reputation { return d.readReputation(memberCount) })
 	if s.ledgerVersion == onlyVersionWithRoundTrips {
 		s.centrality = decodeAll(sections[memberSectionsEnd], func(d *decoder) *centrality { return d.readCentrality(memberCount) })
+	}
+	if s.ledgerVersion >= firstVersionWithRanges {
+		s.ranges = decodeAll(sections[memberSectionsEnd], (*decoder).readCertifiedRanges)
 	}
 	for member, section := range sections[3+2*memberCount : memberSectionsEnd] {
 		for d := (&decoder{section}); len(d.remaining) > 0; {

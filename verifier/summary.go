@@ -41,6 +41,9 @@ func (s *shardState) encodeSections() (sections [][]byte) {
 	if s.centrality != nil {
 		sections = append(sections, s.centrality.encodeSection())
 	}
+	if s.ledgerVersion >= firstVersionWithRanges {
+		sections = append(sections, s.ranges.encodeSection())
+	}
 	return sections
 }
 

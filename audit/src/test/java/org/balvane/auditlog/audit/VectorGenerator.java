@@ -21,6 +21,7 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Entry;
@@ -40,6 +41,8 @@ import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.json.Json;
@@ -49,6 +52,7 @@ import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.TlogProof;
 import org.balvane.auditlog.ledger.BlockBuilder;
 import org.balvane.auditlog.ledger.Draft;
+import org.balvane.auditlog.ledger.TestCertificates;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.ledger.TestReports;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -61,7 +65,8 @@ import org.balvane.auditlog.storage.SegmentFiles;
  */
 final class VectorGenerator {
     private static final ProducerId PRODUCER = new ProducerId(0, 0, 0);
-    private static final Map<String, Long> SETTINGS = Map.of("first_example", 0L, "second_example", 1L << 40);
+    private static final Map<String, Long> SETTINGS =
+            Map.of("first_example", 0L, HistoryPolicy.FULL_COPY_SETTING, 2000L, "second_example", 1L << 40);
 
     private final TestCluster cluster;
     private final TestChain chain;
@@ -192,6 +197,25 @@ final class VectorGenerator {
         chain.append(List.of(), List.of(), Handover.REMOTE);
     }
 
+    private void writeRangeCases() throws IOException {
+        TestCertificates certificates = new TestCertificates(cluster, chain);
+        new TestReports(cluster, chain).appendWindows(1, MemberSet.EMPTY);
+        Custody first = certificates.createCustody(chain.getHeight());
+        addInvalidRecord("custody-before-its-period", certificates.signCustody(first, 4));
+        new TestReports(cluster, chain).appendWindows(1, MemberSet.EMPTY);
+        addInvalidRecord("custody-of-a-bare-quorum", certificates.signCustody(first, 3));
+        addInvalidRecord(
+                "custody-with-index-signatures",
+                new CustodyCertificate(
+                        first, certificates.signIndex(first.range(), 4).signatures()));
+        addInvalidRecord("index-below-quorum", certificates.signIndex(first.range(), 2));
+        chain.appendRecords(List.of(certificates.signIndex(first.range(), 3), certificates.signCustody(first, 4)));
+        addInvalidRecord("repeated-custody", certificates.signCustody(first, 4));
+        Custody second = certificates.createCustody(chain.getHeight());
+        new TestReports(cluster, chain).appendWindows(1, MemberSet.EMPTY);
+        chain.appendRecords(List.of(certificates.signCustody(second, 4)));
+    }
+
     private void writeRevocationCases() throws IOException {
         ProducerId producer = new ProducerId(3, 5, 0);
         ClientId client = producer.getClientId();
@@ -235,7 +259,7 @@ final class VectorGenerator {
                         previous.frontier(),
                         previous.configurations(),
                         previous.state()));
-        copySegments(name, SegmentFiles.list(log).subList(0, 1), parent.treeSize());
+        copySegments(name, SegmentFiles.list(log).subList(0, parent.epoch() + 1), parent.treeSize());
     }
 
     private BlockBuilder createBuilder() {
@@ -243,7 +267,7 @@ final class VectorGenerator {
     }
 
     /** Builds four epochs with every other kind of control record, a handover and two producers. */
-    private void buildLog() {
+    private void buildLog() throws IOException {
         chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
         chain.appendRecords(
                 List.of(new Anchor(otherShard.certify(2).toCertifiedCheckpoint()), chain.createEvidence(3)));
@@ -253,6 +277,7 @@ final class VectorGenerator {
         chain.appendEntries(3, 20);
         chain.appendRecords(List.of(chain.signSettings(SETTINGS)));
         chain.appendEntries(3, 20);
+        writeRangeCases();
         List<Member> members =
                 new ArrayList<>(chain.getState().getConfigurations().getNewest().members());
         Ed25519 newcomerKey = Ed25519.generate();

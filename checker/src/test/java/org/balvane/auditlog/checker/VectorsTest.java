@@ -98,6 +98,9 @@ final class VectorsTest {
 
     @ParameterizedTest
     @CsvSource({
+        "custody-of-a-bare-quorum, too few holders",
+        "custody-with-index-signatures, invalid signature",
+        "repeated-custody, does not follow",
         "extension-before-upgrade, a configuration extension precedes ledger version 4",
         "round-trips-after-version-3, only ledger version 3 has round trips"
     })

@@ -9,7 +9,9 @@ public sealed interface ControlRecord extends Encodable
                 SignedConfiguration,
                 Anchor,
                 LedgerUpgrade,
-                ClientRevocation {
+                ClientRevocation,
+                CustodyCertificate,
+                IndexCertificate {
     TaggedCodec<ControlRecord> CODEC = new TaggedCodec<ControlRecord>("control record")
             .register(0, Election.class, Election::readFrom)
             .register(1, ClientCertificate.class, ClientCertificate::readFrom)
@@ -18,5 +20,7 @@ public sealed interface ControlRecord extends Encodable
             .register(4, SignedConfiguration.class, SignedConfiguration::readFrom)
             .register(5, Anchor.class, Anchor::readFrom)
             .register(6, LedgerUpgrade.class, LedgerUpgrade::readFrom)
-            .register(7, ClientRevocation.class, ClientRevocation::readFrom);
+            .register(7, ClientRevocation.class, ClientRevocation::readFrom)
+            .register(9, CustodyCertificate.class, CustodyCertificate::readFrom)
+            .register(10, IndexCertificate.class, IndexCertificate::readFrom);
 }

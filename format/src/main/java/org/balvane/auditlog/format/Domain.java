@@ -19,7 +19,9 @@ public enum Domain {
     CLIENT_REVOCATION(11),
     SUCCESSOR_ENDORSEMENT(12),
     SUCCESSOR_CONFIRMATION(13),
-    LOTTERY_TICKET(14);
+    LOTTERY_TICKET(14),
+    CUSTODY(16),
+    RANGE_INDEX(17);
 
     public static final int FORMAT_VERSION = 1;
 

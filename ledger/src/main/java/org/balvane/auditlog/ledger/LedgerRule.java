@@ -16,7 +16,9 @@ public enum LedgerRule {
     /** A bundle's previous leaf hash may end in a nonce, which tells the entries of two processes apart. */
     SESSION_NONCES(3),
     /** A configuration may have an extension. */
-    CONFIGURATION_EXTENSION(4);
+    CONFIGURATION_EXTENSION(4),
+    /** Members certify the key indexes of ranges, and their custody of coded ones. */
+    CERTIFIED_RANGES(4);
 
     private final int firstVersion;
     private final int lastVersion;

@@ -6,6 +6,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
@@ -97,7 +98,7 @@ public final class LedgerState {
                 new CertifiedHeader(header, checkpointSignatures),
                 frontier,
                 getConfigurations().exportSuccessors(getConfigurations().getEpoch()),
-                Section.encodeAll(contents.toSections()));
+                encodeContents());
     }
 
     public BlockHeader getHeader() {
@@ -120,6 +121,15 @@ public final class LedgerState {
     /** Returns the newest ledger version activated so far, including by this block. */
     public int getVersion() {
         return contents.version();
+    }
+
+    public CertifiedRanges getRanges() {
+        return contents.ranges();
+    }
+
+    /** Returns the {@code state} of {@link #toSnapshot}. */
+    public Bytes encodeContents() {
+        return Section.encodeAll(contents.toSections());
     }
 
     /** Returns whether this block or an ancestor activated the successor of this block's epoch. */

@@ -13,12 +13,14 @@ import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.IndexCertificate;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.LedgerUpgrade;
@@ -39,7 +41,8 @@ record StateContents(
         AnchorTable anchors,
         Reputation reputation,
         Centrality centrality,
-        ClientRegistry clients) {
+        ClientRegistry clients,
+        CertifiedRanges ranges) {
     private static final int REPUTATION_SECTION_INDEX = 2;
     private static final int FIRST_MEMBER_SECTION_INDEX = 3;
 
@@ -58,7 +61,8 @@ record StateContents(
                 AnchorTable.EMPTY,
                 Reputation.createInitial(memberCount),
                 Centrality.createInitial(memberCount, 0),
-                ClientRegistry.create(Collections.nCopies(memberCount, MemberClients.EMPTY), configuration));
+                ClientRegistry.create(Collections.nCopies(memberCount, MemberClients.EMPTY), configuration),
+                CertifiedRanges.EMPTY);
     }
 
     /** The inverse of {@link #toSections}, for sections that match a certified state hash. */
@@ -73,7 +77,9 @@ record StateContents(
         int firstRevocationIndex = FIRST_MEMBER_SECTION_INDEX + 2 * memberCount;
         boolean hasCentrality = LedgerRule.CENTRAL_LEADERS.isActiveIn(version);
         int centralityIndex = firstRevocationIndex + (hasRevocations ? memberCount : 0);
-        int sectionCount = centralityIndex + (hasCentrality ? 1 : 0);
+        boolean hasRanges = LedgerRule.CERTIFIED_RANGES.isActiveIn(version);
+        int rangesIndex = centralityIndex + (hasCentrality ? 1 : 0);
+        int sectionCount = rangesIndex + (hasRanges ? 1 : 0);
         FormatException.checkRange("section count", sections.size(), sectionCount, sectionCount);
         if (!rules.equals(encodeRules(configurations, version))) {
             throw new VerificationException("the snapshot's configurations end at epoch " + configurations.getEpoch()
@@ -98,7 +104,10 @@ record StateContents(
                 hasCentrality
                         ? Centrality.fromSection(sections.get(centralityIndex), memberCount)
                         : Centrality.createInitial(memberCount, 0),
-                ClientRegistry.create(members, configuration));
+                ClientRegistry.create(members, configuration),
+                hasRanges
+                        ? Decoder.decode(sections.get(rangesIndex).getBytes(), CertifiedRanges::readFrom)
+                        : CertifiedRanges.EMPTY);
     }
 
     List<Section> toSections() {
@@ -117,6 +126,9 @@ record StateContents(
         }
         if (hasCentrality()) {
             sections.add(centrality.getSection());
+        }
+        if (hasRanges()) {
+            sections.add(new Section(ranges.encode()));
         }
         return sections;
     }
@@ -148,6 +160,15 @@ record StateContents(
             case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
             case LedgerUpgrade upgrade -> findUpgradeViolation(upgrade);
             case ClientRevocation revocation -> findRevocationViolation(revocation);
+            case CustodyCertificate certificate ->
+                ranges.findViolation(
+                        certificate,
+                        configurations.getNewest(),
+                        reputation.windows().timeMillis());
+            case IndexCertificate certificate ->
+                hasRanges()
+                        ? ranges.findViolation(certificate, configurations.getNewest())
+                        : "ledger version " + version + " has no index certificates";
         };
     }
 
@@ -177,6 +198,8 @@ record StateContents(
                                 configurations,
                                 anchor.certified().checkpoint().origin().shard());
             case LedgerUpgrade upgrade -> upgrade.verify(committee);
+            case CustodyCertificate certificate -> certificate.verify(committee);
+            case IndexCertificate certificate -> certificate.verify(committee);
             case ClientRevocation revocation -> {
                 if (!revocation.isAuthentic(committee)) {
                     throw new VerificationException(
@@ -207,19 +230,22 @@ record StateContents(
                         anchors.withCheckpoint(anchor.certified().checkpoint()),
                         reputation,
                         centrality,
-                        clients);
+                        clients,
+                        ranges);
             case LedgerUpgrade upgrade -> withVersion(upgrade.version());
+            case CustodyCertificate certificate -> withRanges(ranges.withCertificate(certificate));
+            case IndexCertificate certificate -> withRanges(ranges.withCertificate(certificate));
             case ClientRevocation revocation ->
                 withClients(clients.withRevocation(revocation.client(), configurations.getEpoch()));
         };
     }
 
     StateContents withReputation(Reputation newReputation) {
-        return new StateContents(origin, version, configurations, anchors, newReputation, centrality, clients);
+        return new StateContents(origin, version, configurations, anchors, newReputation, centrality, clients, ranges);
     }
 
     StateContents withClients(ClientRegistry newClients) {
-        return new StateContents(origin, version, configurations, anchors, reputation, centrality, newClients);
+        return new StateContents(origin, version, configurations, anchors, reputation, centrality, newClients, ranges);
     }
 
     /** Starts the term of {@code leader} after {@code parent}. */
@@ -256,17 +282,25 @@ record StateContents(
         return LedgerRule.CENTRAL_LEADERS.isActiveIn(version);
     }
 
+    private boolean hasRanges() {
+        return LedgerRule.CERTIFIED_RANGES.isActiveIn(version);
+    }
+
+    private StateContents withRanges(CertifiedRanges newRanges) {
+        return new StateContents(origin, version, configurations, anchors, reputation, centrality, clients, newRanges);
+    }
+
     private long getOpenWindow() {
         return reputation.windows().openWindow();
     }
 
     private StateContents withCentrality(Centrality newCentrality) {
-        return new StateContents(origin, version, configurations, anchors, reputation, newCentrality, clients);
+        return new StateContents(origin, version, configurations, anchors, reputation, newCentrality, clients, ranges);
     }
 
     private StateContents withVersion(int newVersion) {
         StateContents next =
-                new StateContents(origin, newVersion, configurations, anchors, reputation, centrality, clients);
+                new StateContents(origin, newVersion, configurations, anchors, reputation, centrality, clients, ranges);
         return next.hasCentrality() && !hasCentrality()
                 ? next.withCentrality(centrality.withNewTenure(getOpenWindow()))
                 : next;
@@ -292,13 +326,22 @@ record StateContents(
         Configuration previous = configurations.getNewest();
         Configuration next = extended.getNewest();
         Reputation updated = reputation;
+        CertifiedRanges updatedRanges = ranges;
         for (int member = 0; member < next.getMemberCount(); member++) {
             if (isReplaced(member, previous, next)) {
                 updated = updated.updateMember(member, _ -> MemberReputation.INITIAL);
+                updatedRanges = updatedRanges.withoutHolder(member);
             }
         }
         return new StateContents(
-                origin, version, extended, anchors, updated, centrality, clients.withConfiguration(previous, next));
+                origin,
+                version,
+                extended,
+                anchors,
+                updated,
+                centrality,
+                clients.withConfiguration(previous, next),
+                updatedRanges);
     }
 
     /** Returns section 0: the newest configuration's hash and, unless it is the oldest, {@code version}. */

@@ -25,6 +25,8 @@ public final class ShardLog {
     private static final int ANCHOR_TAG = 5;
     private static final int LEDGER_UPGRADE_TAG = 6;
     private static final int CLIENT_REVOCATION_TAG = 7;
+    private static final int CUSTODY_CERTIFICATE_TAG = 9;
+    private static final int INDEX_CERTIFICATE_TAG = 10;
     private static final int CANDIDACY_LENGTH = 22;
     private static final int BLOCK_ID_LENGTH = 52;
     private static final int REPORT_FLAGS_OFFSET = 2 + 61;
@@ -48,6 +50,8 @@ public final class ShardLog {
     private final Map<Long, ProducerTail> producerTails = new HashMap<>();
     private final MerkleFrontier frontier = new MerkleFrontier();
     private final Set<Long> revokedClients = new HashSet<>();
+    private final RangeChain codedRanges = new RangeChain(true);
+    private final RangeChain indexedRanges = new RangeChain(false);
     private int ledgerVersion;
 
     /** Creates an empty log, which knows only the keys of {@code genesis}. */
@@ -214,6 +218,11 @@ public final class ShardLog {
             }
             case LEDGER_UPGRADE_TAG -> applyUpgrade(input);
             case CLIENT_REVOCATION_TAG -> applyRevocation(input);
+            case CUSTODY_CERTIFICATE_TAG, INDEX_CERTIFICATE_TAG -> {
+                ProofException.requireTrue(ledgerVersion >= 4, "a range certificate precedes ledger version 4");
+                (tag == CUSTODY_CERTIFICATE_TAG ? codedRanges : indexedRanges)
+                        .applyCertificate(input, epochs.getLast(), encodeOrigin(), headers);
+            }
             default -> throw new ProofException("unknown record tag " + tag);
         }
     }

@@ -15,8 +15,10 @@ import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.IndexCertificate;
 import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -30,7 +32,7 @@ public final class RecordPool {
      * The pool holds one record per slot, and owes the log nothing once it takes any record of that slot. Slots order the
      * records within a block.
      *
-     * @param sequence a report's window, or the number of revocations that precede a revocation of {@code member}
+     * @param sequence a report's window, a range's number, or the number of revocations that precede a revocation of {@code member}
      */
     private record Slot(int kind, long sequence, int member) {
         static final Comparator<Slot> ORDER = Comparator.comparingInt(Slot::kind)
@@ -51,6 +53,10 @@ public final class RecordPool {
                     int member = revocation.client().member();
                     yield new Slot(4, state.getRevocationCount(member), member);
                 }
+                case CustodyCertificate certificate ->
+                    new Slot(5, certificate.custody().range().number(), 0);
+                case IndexCertificate certificate ->
+                    new Slot(6, certificate.range().number(), 0);
                 case Anchor _, Election _, ClientCertificate _ -> null;
             };
         }

@@ -1,0 +1,53 @@
+package org.balvane.auditlog.format.history;
+
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+
+/**
+ * The erasure code of the ranges that are certified in one epoch.
+ *
+ * @param dataCount how many fragments rebuild a range
+ */
+public record CodeParameters(int memberCount, int dataCount) implements Encodable {
+    /** A stripe is {@code dataCount} cells of content, and gives one cell to each fragment. Only the last one is shorter. */
+    public static final int CELL_BYTES = 16 * 1024;
+
+    public CodeParameters {
+        FormatException.checkRange("member count", memberCount, Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
+        FormatException.checkRange("data fragment count", dataCount, 1, memberCount);
+    }
+
+    /** Of any quorum, {@code q - f} members are honest. */
+    public static CodeParameters of(Configuration configuration) {
+        return new CodeParameters(
+                configuration.getMemberCount(), configuration.getQuorum() - configuration.getFaultLimit());
+    }
+
+    /** Returns how many members must sign a custody certificate. Those beyond a quorum are the margin for lost disks. */
+    public static int getRequiredHolderCount(Configuration configuration) {
+        int quorum = configuration.getQuorum();
+        return quorum + Math.ceilDiv(configuration.getVoters().size() - quorum, 2);
+    }
+
+    public static CodeParameters readFrom(Decoder decoder) {
+        return new CodeParameters(decoder.readU8(), decoder.readU8());
+    }
+
+    /** The fragments from {@code memberCount} on are for members that join later. */
+    public int getFragmentCount() {
+        return memberCount + memberCount / 2;
+    }
+
+    public int getStripeBytes() {
+        return dataCount * CELL_BYTES;
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeU8(memberCount).writeU8(dataCount);
+    }
+}

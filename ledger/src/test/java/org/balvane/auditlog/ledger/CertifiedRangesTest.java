@@ -1,0 +1,109 @@
+package org.balvane.auditlog.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.CustodyCertificate;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.history.CodeParameters;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.format.history.RangeSeries;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertifiedRangesTest {
+    private static final Map<String, Long> POLICY = new HistoryPolicy(4000, 1 << 20).toSettings();
+
+    private TestCluster cluster;
+    private TestChain chain;
+    private TestCertificates certificates;
+
+    @ParameterizedTest
+    @CsvSource({"4, 2, 4", "7, 3, 6", "45, 17, 38"})
+    void aCertificateNeedsTheMarginBeyondAQuorum(int memberCount, int dataCount, int holderCount) throws Exception {
+        Custody custody = createDueCustody(memberCount, POLICY);
+        assertThat(custody.code().dataCount()).isEqualTo(dataCount);
+        assertThat(findViolation(certificates.signCustody(custody, holderCount - 1)))
+                .contains("holders");
+
+        chain.appendRecords(List.of(certificates.signCustody(custody, holderCount)));
+
+        CertifiedRanges ranges = LedgerState.restore(cluster.chain, 0, chain.createSnapshot(chain.getHeight()))
+                .getRanges();
+        assertThat(ranges.coded().endIndex()).isEqualTo(5);
+        assertThat(ranges.holders()).isEqualTo(MemberSet.ofAll(holderCount));
+        assertThat(findViolation(certificates.signCustody(custody, holderCount)))
+                .contains("expected range 1");
+    }
+
+    @Test
+    void custodyNeedsAPolicyAndAnIndexDoesNot() {
+        Custody custody = createDueCustody(4, Map.of("other", 1L));
+        assertThat(findViolation(certificates.signCustody(custody, 4))).contains("does not allow");
+
+        chain.appendRecords(List.of(certificates.signIndex(custody.range(), 3)));
+
+        assertThat(chain.getState().getRanges().indexed().endIndex()).isEqualTo(5);
+        assertThat(chain.getState().getRanges().coded()).isEqualTo(RangeSeries.EMPTY);
+    }
+
+    @Test
+    void aRangeStaysFullyReplicatedForThePeriod() {
+        createDueCustody(4, POLICY);
+        CustodyCertificate certificate = certificates.signCustody(certificates.createCustody(chain.getHeight()), 4);
+        appendWindows(1);
+        assertThat(findViolation(certificate)).contains("does not allow");
+        appendWindows(1);
+        assertThat(findViolation(certificate)).isNull();
+    }
+
+    @Test
+    void aWeakerCodeOrAnEarlierEpochIsRejected() {
+        Custody custody = createDueCustody(7, POLICY);
+        Custody weaker = new Custody(custody.range(), custody.epoch(), new CodeParameters(7, 4), 1, Hash.ZERO);
+        assertThat(findViolation(certificates.signCustody(weaker, 7))).contains("dataCount=4");
+        chain.appendRecords(List.of(chain.signSettings(POLICY)));
+        assertThat(findViolation(certificates.signCustody(custody, 7))).contains("in epoch 2");
+    }
+
+    @Test
+    void aReplacedMemberIsNoHolder() {
+        Custody custody = createDueCustody(4, POLICY);
+        chain.appendRecords(List.of(certificates.signCustody(custody, 4)));
+        List<Member> members = new ArrayList<>(cluster.chain.getNewest().members());
+        Member old = members.get(2);
+        members.set(2, new Member("newcomer", old.adminKey(), old.signingKey(), old.tlsAuthority(), old.addresses()));
+
+        chain.activateConfiguration(members, List.of());
+
+        assertThat(chain.getState().getRanges().holders()).isEqualTo(MemberSet.of(0, 1, 3));
+    }
+
+    private Custody createDueCustody(int memberCount, Map<String, Long> settings) {
+        cluster = new TestCluster(memberCount, 1);
+        chain = new TestChain(cluster, 0);
+        certificates = new TestCertificates(cluster, chain);
+        chain.appendRecords(List.of(chain.signSettings(settings)));
+        chain.appendEntries(5, 20);
+        Custody custody = certificates.createCustody(chain.getHeight());
+        appendWindows(1);
+        return custody;
+    }
+
+    private void appendWindows(int windowCount) {
+        new TestReports(cluster, chain).appendWindows(windowCount, MemberSet.EMPTY);
+    }
+
+    private @Nullable String findViolation(ControlRecord record) {
+        return chain.getState().findViolation(record);
+    }
+}
