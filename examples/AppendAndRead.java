@@ -1,11 +1,8 @@
 import java.nio.file.Path;
 import org.balvane.auditlog.client.AuditLogClient;
-import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.seal.EntryView;
-import org.balvane.auditlog.client.seal.Sealer;
-import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -24,18 +21,15 @@ public final class AppendAndRead {
             System.exit(2);
         }
         try (AuditLogClient client = AuditLogClient.open(Path.of(arguments[0]))) {
-            SealingDirectory keys = client.getConfig().getSealingDirectory();
-            Sealer sealer = keys.createSealer(client.getShardCount());
             Entry entry = new Entry(Bytes.fromUtf8("patient-17"), Bytes.fromUtf8("nurse-4 read the chart"));
 
-            Receipt receipt = client.append(sealer.seal(entry)).get().getReceipt();
+            Receipt receipt = client.append(entry).get().getReceipt();
             System.out.println("saved in shard " + receipt.getShard() + " at index " + receipt.index());
 
             try (LogReader reader = client.read(receipt.getShard(), ReadOptions.from(receipt.index()))) {
-                LogEntry stored = reader.readNext().getFirst();
-                EntryView view = keys.createOpener().open(stored);
+                EntryView view = client.openEntry(reader.readNext().getFirst());
                 System.out.println(
-                        view.seal() == EntryView.Seal.OPENED
+                        view.isReadable()
                                 ? "read back: " + view.data().toUtf8()
                                 : "this client can seal, but has no identity to open entries");
             }

@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Handover;
@@ -65,6 +66,10 @@ public final class BenchmarkLog {
 
     static void main(String[] arguments) throws Exception {
         new BenchmarkLog((_, entry) -> entry).write(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+    }
+
+    public ConfigurationChain getConfigurations() {
+        return cluster.chain;
     }
 
     public void write(Path directory, int blockCount) throws Exception {

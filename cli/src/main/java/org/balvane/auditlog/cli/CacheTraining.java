@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.cli.client.LibraryPreloader;
+import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.GatewaySettings;
@@ -78,7 +79,8 @@ public final class CacheTraining {
             ClusterGenerator.generate(directory, hosts, basePort, List.of(), List.of());
             ClusterDirectory cluster = new ClusterDirectory(directory);
             MemberDirectory member = cluster.getMember(0);
-            Entry sealed = member.getSealingDirectory()
+            Entry sealed = ClientConfig.read(member.getClientFile())
+                    .getSealingDirectory()
                     .createSealer(1)
                     .seal(new Entry(Bytes.EMPTY, Bytes.fromUtf8("training ".repeat(100))));
             var _ = member.getSealingDirectory().createOpener().open(sealed.key(), sealed.data());

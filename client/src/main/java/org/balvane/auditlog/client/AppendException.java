@@ -11,7 +11,7 @@ public final class AppendException extends IOException {
         OVERLOADED,
         /** No receipt arrived within {@link ClientOptions#timeout}. */
         TIMEOUT,
-        /** More than f nodes rejected the client's certificate or bundle, so a retry would fail too. */
+        /** More than f nodes rejected the client's certificate or bundle, or the client cannot seal, so a retry would fail too. */
         REJECTED,
         /** The log provably holds another entry at this entry's sequence number or an earlier one. */
         CONFLICT,
@@ -28,6 +28,10 @@ public final class AppendException extends IOException {
         this.reason = reason;
         this.mayBeSaved = mayBeSaved;
         this.detail = detail;
+    }
+
+    static AppendException createUnsealable(IOException cause, boolean mayBeSaved) {
+        return new AppendException(Reason.REJECTED, mayBeSaved, "cannot seal the entry: " + cause);
     }
 
     /** Returns the message without the statement about whether the entry is saved. */

@@ -56,6 +56,7 @@ final class AppendPipeline {
     private final ProducerId producer;
     private final ProducerCredential credential;
     private final boolean automatic;
+    private final @Nullable ProducerSealing sealing;
     private final Semaphore bufferBytes;
     private final Queue<PendingEntry> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -83,7 +84,12 @@ final class AppendPipeline {
     private boolean isPreparing;
 
     AppendPipeline(
-            ShardContext shard, ProducerId producer, ProducerCredential credential, @Nullable ProducerState start) {
+            ShardContext shard,
+            ProducerId producer,
+            ProducerCredential credential,
+            @Nullable ProducerState start,
+            @Nullable ProducerSealing sealing) {
+        this.sealing = sealing;
         this.shard = shard;
         this.producer = producer;
         this.credential = credential;
@@ -196,6 +202,10 @@ final class AppendPipeline {
                     stateQuery,
                     state -> {
                         renewsNonce = automatic && state.withSessionNonce(nonce).equals(state);
+                        if (!renewsNonce && shard.getOptions().isPlaintext()) {
+                            stop(Reason.REJECTED, ProducerStateQuery.describeMissingNonce(shard.getShard()));
+                            return;
+                        }
                         startSequence(state);
                         sendBundles();
                     },
@@ -366,7 +376,11 @@ final class AppendPipeline {
         window.clear();
         // A new connection cannot deliver answers about the superseded bundles.
         link.disconnect();
-        if (!automatic) {
+        AppendException ambiguity =
+                sealing == null ? null : sealing.explainConflict(superseded.getFirstUnsavedSequence());
+        if (ambiguity != null) {
+            stop(ambiguity, ambiguity);
+        } else if (!automatic) {
             stop(
                     Reason.CONFLICT,
                     "the log holds another entry of producer " + producer + " at or before sequence "
@@ -445,18 +459,22 @@ final class AppendPipeline {
     }
 
     private void stop(Reason reason, String detail) {
+        // A caller with its own numbering may have submitted any entry before, in an earlier process.
+        stop(
+                new AppendException(reason, reason != Reason.CONFLICT, detail),
+                new AppendException(reason, !automatic && reason != Reason.CONFLICT, detail));
+    }
+
+    private void stop(AppendException signedError, AppendException unsignedError) {
         if (isStopped()) {
             return;
         }
-        // A caller with its own numbering may have submitted any entry before, in an earlier process.
-        AppendException unsignedError = new AppendException(reason, !automatic && reason != Reason.CONFLICT, detail);
         terminalError = unsignedError;
         link.close();
         if (stateQuery != null) {
-            stateQuery.completeExceptionally(new UnavailableException(detail));
+            stateQuery.completeExceptionally(new UnavailableException(signedError.getDetail()));
         }
         if (sequence != null) {
-            AppendException signedError = new AppendException(reason, reason != Reason.CONFLICT, detail);
             sequence.listUnsaved().forEach(pending -> fail(pending, signedError));
             sequence = null;
         }

@@ -2,6 +2,7 @@ package org.balvane.auditlog.client;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -10,9 +11,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.seal.AutomaticSealing;
+import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyTagger;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
@@ -50,6 +54,7 @@ public final class AuditLogClient implements AutoCloseable {
     private final ClientOptions options;
     private final @Nullable ClientRuntime ownedRuntime;
     private final VerifiedState verified;
+    private final AutomaticSealing keys;
     private final List<ShardContext> shards = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<ProducerStream> streams = new ArrayList<>();
@@ -63,6 +68,9 @@ public final class AuditLogClient implements AutoCloseable {
         this.ownedRuntime = ownsRuntime ? runtime : null;
         this.verified =
                 new VerifiedState(config.getConfigurations(), runtime.getCheckpointCache(), this::adoptConfigurations);
+        this.keys = new AutomaticSealing(
+                config.getSealingDirectory(),
+                config.getConfigurations().getNewest().shardCount());
         ConfigurationReloader reloader = new ConfigurationReloader(config.getGenesisFile(), verified);
         Map<EventLoop, Endpoint> endpointsByLoop = new HashMap<>();
         for (int shard = 0; shard < config.getConfigurations().getNewest().shardCount(); shard++) {
@@ -137,8 +145,9 @@ public final class AuditLogClient implements AutoCloseable {
     }
 
     /**
-     * Appends {@code entry} exactly once. The entries of one shard enter the log, and complete, in call order. The call
-     * blocks while the shard's buffer is full. The result fails with an {@link AppendException}.
+     * Seals {@code entry}, unless it is the result of a {@code Sealer} or {@link ClientOptions#isPlaintext} is set, and appends it
+     * exactly once. The entries of one shard enter the log, and complete, in call order. The call blocks while the shard's buffer
+     * is full. The result fails with an {@link AppendException}.
      *
      * @throws IOException if no producer stream can be locked
      */
@@ -152,10 +161,27 @@ public final class AuditLogClient implements AutoCloseable {
         try {
             return getAutomaticStream()
                     .getAutomaticPipeline(computeShard(entry.key()))
-                    .submit(entry, maxWait.toMillis());
+                    .submit(sealEntry(entry), maxWait.toMillis());
         } catch (AppendException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    private Entry sealEntry(Entry entry) throws AppendException {
+        try {
+            return options.isPlaintext() || AutomaticSealing.isSealerResult(entry)
+                    ? entry
+                    : keys.getSealer().seal(entry);
+        } catch (IOException e) {
+            throw AppendException.createUnsealable(e, false);
+        } catch (UncheckedIOException e) {
+            throw AppendException.createUnsealable(Objects.requireNonNull(e.getCause()), false);
+        }
+    }
+
+    /** Returns the original key and data of {@code entry}, if it is plaintext or an identity in the sealing directory opens it. */
+    public EntryView openEntry(LogEntry entry) throws IOException {
+        return keys.getOpener().open(entry);
     }
 
     /** Connects to every shard ahead of time, so that the first appends are as fast as later ones. */
@@ -446,7 +472,7 @@ public final class AuditLogClient implements AutoCloseable {
             throw new IllegalStateException("the client is closed");
         }
         ProducerStream stream = new ProducerStream(
-                this::getShard, config.getProducerCredential(), selector.acquire(config.getLockDirectory()));
+                this::getShard, config.getProducerCredential(), keys, selector.acquire(config.getLockDirectory()));
         streams.removeIf(ProducerStream::isClosed);
         streams.add(stream);
         return stream;

@@ -5,13 +5,14 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 
 /**
- * The limits of one {@link AuditLogClient}.
+ * The settings of one {@link AuditLogClient}.
  *
  * @param timeout how long an append, a query or one page of a read may take, retries included
  * @param maxBufferedBytes bounds the entries without a receipt, separately for each shard and each {@link Producer}
+ * @param isPlaintext whether appends store entries as they are given, so that every member can read those that the caller has not sealed
  */
-public record ClientOptions(Duration timeout, int maxBufferedBytes) {
-    public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofSeconds(30), 16 << 20);
+public record ClientOptions(Duration timeout, int maxBufferedBytes, boolean isPlaintext) {
+    public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofSeconds(30), 16 << 20, false);
 
     public ClientOptions {
         FormatException.checkRange("timeout in milliseconds", timeout.toMillis(), 1, Integer.MAX_VALUE);
@@ -20,10 +21,14 @@ public record ClientOptions(Duration timeout, int maxBufferedBytes) {
     }
 
     public ClientOptions withTimeout(Duration newTimeout) {
-        return new ClientOptions(newTimeout, maxBufferedBytes);
+        return new ClientOptions(newTimeout, maxBufferedBytes, isPlaintext);
     }
 
     public ClientOptions withMaxBufferedBytes(int byteCount) {
-        return new ClientOptions(timeout, byteCount);
+        return new ClientOptions(timeout, byteCount, isPlaintext);
+    }
+
+    public ClientOptions withPlaintext(boolean storesPlaintext) {
+        return new ClientOptions(timeout, maxBufferedBytes, storesPlaintext);
     }
 }

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.client;
 
 import java.util.concurrent.CompletableFuture;
+import org.balvane.auditlog.client.seal.AutomaticSealing;
 import org.balvane.auditlog.format.Entry;
 
 /**
@@ -11,9 +12,11 @@ import org.balvane.auditlog.format.Entry;
 public final class Producer implements AutoCloseable {
     private final ShardContext shard;
     private final AppendPipeline pipeline;
+    private final ProducerSealing sealing;
     private volatile long nextSequence;
 
-    Producer(ShardContext shard, AppendPipeline pipeline, long nextSequence) {
+    Producer(ShardContext shard, AppendPipeline pipeline, ProducerSealing sealing, long nextSequence) {
+        this.sealing = sealing;
         this.shard = shard;
         this.pipeline = pipeline;
         this.nextSequence = nextSequence;
@@ -24,15 +27,25 @@ public final class Producer implements AutoCloseable {
     }
 
     /**
-     * Submits {@code entry} until it is saved. The result has no timeout. Results complete in sequence order, on an
+     * Seals {@code entry} as {@link AuditLogClient#append} does, and submits it until it is saved. The sealing sessions are kept
+     * in the client's state directory, which a replay therefore needs. The result has no timeout. Results complete in sequence order, on an
      * event loop thread; if one fails, with an {@link AppendException}, all later ones fail too.
      *
      * @param sequence must equal {@link #getNextSequence}
-     * @throws AppendException if the buffer stays full for {@link ClientOptions#timeout}; {@code sequence} is not used
+     * @throws AppendException if the buffer stays full for {@link ClientOptions#timeout}, or sealing fails; {@code sequence} is not used
      */
     public CompletableFuture<SavedEntry> append(long sequence, Entry entry)
             throws AppendException, InterruptedException {
+        if (sequence != nextSequence) {
+            throw createSequenceError(sequence);
+        }
+        boolean isFinal = shard.getOptions().isPlaintext() || AutomaticSealing.isSealerResult(entry);
+        return appendAsStored(sequence, isFinal ? entry : sealing.sealEntry(sequence, entry));
+    }
 
+    /** Like {@link #append}, but never seals: every member can read {@code entry} unless the caller has sealed it. */
+    public CompletableFuture<SavedEntry> appendAsStored(long sequence, Entry entry)
+            throws AppendException, InterruptedException {
         int entryShard = shard.computeShard(entry.key());
         if (entryShard != shard.getShard()) {
             throw new IllegalArgumentException(
@@ -43,11 +56,15 @@ public final class Producer implements AutoCloseable {
         synchronized (this) {
             if (sequence != nextSequence) {
                 pipeline.releaseBuffer(pending);
-                throw new IllegalArgumentException("sequence is " + sequence + "; expected " + nextSequence);
+                throw createSequenceError(sequence);
             }
             nextSequence = sequence + 1;
             return pipeline.enqueueEntry(pending);
         }
+    }
+
+    private IllegalArgumentException createSequenceError(long sequence) {
+        return new IllegalArgumentException("sequence is " + sequence + "; expected " + nextSequence);
     }
 
     /** Returns the latest failure since the last receipt, in parentheses after a space, or an empty string. */

@@ -35,6 +35,11 @@ final class ProducerStateQuery {
         return start(shard, producer, new Request.GetSessionStart(producer, nonce), onProblem, isStillNeeded);
     }
 
+    static String describeMissingNonce(int shard) {
+        return "shard " + shard + " takes no plaintext until it has ledger version 3, because equal entries of two"
+                + " processes could become one; upgrade its nodes, or seal the entries";
+    }
+
     static CompletableFuture<ProducerState> fetchEnd(ShardContext shard, ProducerId producer) {
         return start(shard, producer, new Request.GetProducerState(producer), _ -> {}, () -> false);
     }

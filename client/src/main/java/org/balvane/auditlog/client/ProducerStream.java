@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import org.balvane.auditlog.client.seal.AutomaticSealing;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,15 @@ public final class ProducerStream implements AutoCloseable {
 
     private final IntFunction<ShardContext> shards;
     private final ProducerCredential credential;
+    private final AutomaticSealing keys;
     private final StreamLock lock;
     private final ProducerId id;
     private final Map<Integer, AppendPipeline> pipelines = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
-    ProducerStream(IntFunction<ShardContext> shards, ProducerCredential credential, StreamLock lock) {
+    ProducerStream(
+            IntFunction<ShardContext> shards, ProducerCredential credential, AutomaticSealing keys, StreamLock lock) {
+        this.keys = keys;
         this.shards = shards;
         this.credential = credential;
         this.lock = lock;
@@ -58,9 +63,17 @@ public final class ProducerStream implements AutoCloseable {
         return fetchSessionStart(shard, ProducerStateQuery.generateNonce());
     }
 
-    /** Like {@link #fetchState(int)}, with a {@code nonce} that the caller has drawn. The result lacks it if the shard allows none. */
+    /** Like {@link #fetchState(int)}, with a {@code nonce} that the caller has drawn. If the shard allows none, the result lacks it, or fails for a plaintext client. */
     public CompletableFuture<ProducerState> fetchSessionStart(int shard, long nonce) {
-        return ProducerStateQuery.fetchSessionStart(shards.apply(shard), id, nonce, _ -> {}, () -> false);
+        ShardContext context = shards.apply(shard);
+        return ProducerStateQuery.fetchSessionStart(context, id, nonce, _ -> {}, () -> false)
+                .thenApply(state -> {
+                    if (context.getOptions().isPlaintext()
+                            && !state.withSessionNonce(nonce).equals(state)) {
+                        throw new FormatException(ProducerStateQuery.describeMissingNonce(shard));
+                    }
+                    return state;
+                });
     }
 
     /** Like {@link #fetchState(int)}, but without a nonce, and for any {@code producer}, such as the one that this stream replaces. */
@@ -88,7 +101,9 @@ public final class ProducerStream implements AutoCloseable {
         if (previous != null && !previous.isStopped()) {
             throw new IllegalStateException("producer " + id + " is already open in shard " + shard);
         }
-        return new Producer(shards.apply(shard), createPipeline(shard, start), start.nextSequence());
+        ShardContext context = shards.apply(shard);
+        ProducerSealing sealing = new ProducerSealing(context, id, keys, lock.getDirectory(), start.nextSequence());
+        return new Producer(context, createPipeline(shard, start, sealing), sealing, start.nextSequence());
     }
 
     /** Returns the pipeline that numbers the shard's entries by itself, and replaces one that nodes have rejected. */
@@ -99,7 +114,7 @@ public final class ProducerStream implements AutoCloseable {
         }
         synchronized (this) {
             pipeline = pipelines.get(shard);
-            return pipeline != null && !pipeline.isStopped() ? pipeline : createPipeline(shard, null);
+            return pipeline != null && !pipeline.isStopped() ? pipeline : createPipeline(shard, null, null);
         }
     }
 
@@ -120,11 +135,11 @@ public final class ProducerStream implements AutoCloseable {
         lock.close();
     }
 
-    private AppendPipeline createPipeline(int shard, @Nullable ProducerState start) {
+    private AppendPipeline createPipeline(int shard, @Nullable ProducerState start, @Nullable ProducerSealing sealing) {
         if (closed) {
             throw new IllegalStateException("producer " + id + " is closed");
         }
-        AppendPipeline pipeline = new AppendPipeline(shards.apply(shard), id, credential, start);
+        AppendPipeline pipeline = new AppendPipeline(shards.apply(shard), id, credential, start, sealing);
         pipelines.put(shard, pipeline);
         return pipeline;
     }

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -164,6 +165,10 @@ final class StreamLock implements AutoCloseable {
             }
         }
         return lock == null ? null : new StreamLock(file, channel, stream);
+    }
+
+    Path getDirectory() {
+        return Objects.requireNonNull(file.getParent());
     }
 
     int getStream() {

@@ -2,7 +2,6 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AppendException.Reason;
 import org.balvane.auditlog.format.Bytes;
@@ -40,11 +38,6 @@ final class AppendTest extends ClientTestBase {
         saved.getReceipt().verify(client.getConfigurations());
         assertThat(shard.getTexts().get((int) saved.getIndex())).isEqualTo(text);
         return saved;
-    }
-
-    private static AppendException awaitFailure(CompletableFuture<SavedEntry> result) {
-        return (AppendException)
-                catchThrowableOfType(ExecutionException.class, result::get).getCause();
     }
 
     private void setRefusalOnAllNodes(Optional<RefusalReason> refusal) {

@@ -1,9 +1,13 @@
 package org.balvane.auditlog.client;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
@@ -45,6 +49,11 @@ abstract class ClientTestBase {
 
     static List<Entry> createEntries(String... texts) {
         return Stream.of(texts).map(ClientTestBase::createEntry).toList();
+    }
+
+    static AppendException awaitFailure(CompletableFuture<SavedEntry> result) {
+        return (AppendException)
+                catchThrowableOfType(ExecutionException.class, result::get).getCause();
     }
 
     /** Makes {@code member} rewrite its responses of one type. */

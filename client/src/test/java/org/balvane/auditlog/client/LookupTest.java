@@ -25,6 +25,7 @@ import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.client.seal.SpooledSeal;
+import org.balvane.auditlog.client.seal.Version1Seals;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ExpectedFailure;
@@ -147,7 +148,8 @@ final class LookupTest extends ClientTestBase {
     @Test
     void aScanIsCompleteOnlyIfItOpensEverySealedEntry(@TempDir Path directory) throws Exception {
         for (int member = 2; member <= 3; member++) {
-            SealingDirectory keys = new SealingDirectory(directory.resolve("member" + member));
+            SealingDirectory keys = new SealingDirectory(
+                    directory.resolve("member" + member), Author.fromEpoch(shard.chain, 0, member));
             keys.createKeys("member" + member);
             keys.createTagSecret();
             Sealer sealer = keys.createSealer(1);
@@ -184,8 +186,9 @@ final class LookupTest extends ClientTestBase {
     void copiedTagIsNoMatchAndExcusesNoMember(@TempDir Path directory) throws Exception {
         client.getConfig().getSealingDirectory().createTagSecret();
         Bytes tag = client.getConfig().getSealingDirectory().createTagger(1).computeTag(QUERY.key());
-        Entry sealed =
-                createKeys(new SealingDirectory(directory)).createSealer(1).seal(createEntry("g"));
+        Entry sealed = createKeys(new SealingDirectory(directory, Author.fromEpoch(shard.chain, 0, 3)))
+                .createSealer(1)
+                .seal(createEntry("g"));
         shard.addEntries(new ProducerId(3, 0, 0), List.of(sealed, new Entry(tag, Bytes.fromUtf8("x"))));
 
         assertThat(scanRange(new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS)))
@@ -195,8 +198,9 @@ final class LookupTest extends ClientTestBase {
 
     @Test
     void matchUnderOneTagSecretDoesNotCoverAnotherOfTheSameMemberNumber(@TempDir Path directory) throws Exception {
-        for (SealingDirectory keys :
-                List.of(new SealingDirectory(directory), client.getConfig().getSealingDirectory())) {
+        for (SealingDirectory keys : List.of(
+                new SealingDirectory(directory, client.getConfig().getAuthor()),
+                client.getConfig().getSealingDirectory())) {
             shard.addEntries(
                     firstProducer, List.of(createKeys(keys).createSealer(1).seal(createEntry("g"))));
         }
@@ -225,12 +229,6 @@ final class LookupTest extends ClientTestBase {
     @Test
     void copyOfAnotherMembersSealedEntryDoesNotOpen() throws Exception {
         assertCopyDoesNotOpen(createKeys(client.getConfig().getSealingDirectory()));
-    }
-
-    @Test
-    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
-    void copyOfAnEntryOfSealVersion1DoesNotOpen(@TempDir Path directory) throws Exception {
-        assertCopyDoesNotOpen(createKeys(new SealingDirectory(directory)));
     }
 
     @Test
@@ -375,7 +373,7 @@ final class LookupTest extends ClientTestBase {
             Entry entry = new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record));
             shard.addEntries(
                     isSealed ? GATEWAY_PRODUCER : CURRENT_GATEWAY_PRODUCER,
-                    List.of(isSealed ? keys.createSealer(1).seal(entry) : entry));
+                    List.of(isSealed ? Version1Seals.sealEntry(keys, entry) : entry));
 
             assertThat(client.openLookup(OPEN_ENDED_QUERY)
                             .withMatcher(matcher)
@@ -391,10 +389,14 @@ final class LookupTest extends ClientTestBase {
     void sealedJsonOfAnEarlierGatewayQualifiesTheVerdict(boolean isEarlierRelease, String record, boolean isComplete)
             throws Exception {
         Path keys = createKeys(client.getConfig().getSealingDirectory()).path();
-        Sealer sealer = new SealingDirectory(keys, isEarlierRelease ? null : Author.fromEpoch(shard.chain, 0, 1))
-                .createSealer(1);
+        SealingDirectory directory = new SealingDirectory(keys, Author.fromEpoch(shard.chain, 0, 1));
+        Entry entry = new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record));
         shard.addEntries(
-                GATEWAY_PRODUCER, List.of(sealer.seal(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record)))));
+                GATEWAY_PRODUCER,
+                List.of(
+                        isEarlierRelease
+                                ? Version1Seals.sealEntry(directory, entry)
+                                : directory.createSealer(1).seal(entry)));
 
         assertThat(client.openLookup(OPEN_ENDED_QUERY).scanRange(_ -> {}).isComplete())
                 .isEqualTo(isComplete);

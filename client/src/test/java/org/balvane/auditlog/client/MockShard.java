@@ -123,8 +123,12 @@ final class MockShard implements AutoCloseable {
         return directory.resolve("client.toml");
     }
 
-    /** Opens a client whose home is member 0. */
+    /** Opens a plaintext client whose home is member 0. */
     AuditLogClient openClient(ClientOptions options) throws IOException {
+        return openClientWithOptions(options.withPlaintext(true));
+    }
+
+    AuditLogClient openClientWithOptions(ClientOptions options) throws IOException {
         clients.add(AuditLogClient.open(ClientConfig.read(getConfigFile()), options));
         return clients.getLast();
     }

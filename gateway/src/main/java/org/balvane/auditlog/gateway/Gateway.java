@@ -59,15 +59,15 @@ public final class Gateway {
                 files.client().getConfigurations().getGenesisHash());
         ClientRuntime runtime = new ClientRuntime(
                 Math.min(MAX_CLIENT_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        ClientOptions options = ClientOptions.DEFAULT.withPlaintext(settings.plaintext());
         AuditLogClient client = AuditLogClient.open(
                 files.client(),
-                ClientOptions.DEFAULT.withTimeout(
-                        Duration.ofSeconds(settings.http().timeoutSeconds())),
+                options.withTimeout(Duration.ofSeconds(settings.http().timeoutSeconds())),
                 runtime);
         AuditLogClient statusClient =
                 AuditLogClient.open(files.client(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT), runtime);
         // The spools outlast a request, and need the time to replace a silent node however short the HTTP timeout is.
-        AuditLogClient spoolClient = AuditLogClient.open(files.client(), ClientOptions.DEFAULT, runtime);
+        AuditLogClient spoolClient = AuditLogClient.open(files.client(), options, runtime);
         var _ = client.prepareAppends();
         // Loads the native compressor, for which the first requests would otherwise wait.
         var _ = files.sealing().apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")));

@@ -17,7 +17,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 
-/** One client for each of some members of a cluster directory. They share threads and verified checkpoints. */
+/** One plaintext client for each of some members of a cluster directory. They share threads and verified checkpoints. */
 public final class ClientPool implements AppendTarget {
     private final ClientRuntime runtime;
     private final Map<Integer, AuditLogClient> clients = new LinkedHashMap<>();
@@ -30,7 +30,7 @@ public final class ClientPool implements AppendTarget {
         }
         runtime = new ClientRuntime(threadCount);
         for (int member : members) {
-            clients.put(member, AuditLogClient.open(configs.get(clients.size()), options, runtime));
+            clients.put(member, AuditLogClient.open(configs.get(clients.size()), options.withPlaintext(true), runtime));
         }
     }
 

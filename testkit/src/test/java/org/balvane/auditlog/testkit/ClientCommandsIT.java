@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
@@ -390,7 +391,7 @@ final class ClientCommandsIT {
 
         Files.delete(receiptsFile);
         interruptPlaintextAppend();
-        try (AuditLogClient client = AuditLogClient.open(clientFile)) {
+        try (AuditLogClient client = PlaintextClients.openClient(clientFile)) {
             for (int runIndex = 1; runIndex < 16; runIndex++) {
                 try (ProducerStream stream = client.lockFreeStream()) {
                     stream.setRetained(true);
@@ -409,7 +410,7 @@ final class ClientCommandsIT {
     void plaintextAppendContinuesAfterTheLossOfTheStateDirectory() throws Exception {
         interruptPlaintextAppend();
         ClusterGenerator.deleteTree(clientFile.resolveSibling("client-state"));
-        try (AuditLogClient client = AuditLogClient.open(clientFile)) {
+        try (AuditLogClient client = PlaintextClients.openClient(clientFile)) {
             client.append(new Entry(Bytes.fromUtf8("k"), Bytes.fromUtf8("b"))).get();
         }
 
@@ -444,7 +445,7 @@ final class ClientCommandsIT {
         waitForReceipts(1);
         process.destroyForcibly().waitFor();
 
-        try (AuditLogClient client = AuditLogClient.open(clientFile)) {
+        try (AuditLogClient client = PlaintextClients.openClient(clientFile)) {
             int nextStream = client.lockFreeStream().getId().stream();
             append(writeInput("a\nb\n")).expectExitCode(0);
             assertThat(client.lockFreeStream().getId().stream()).isEqualTo(Math.floorMod(nextStream - 1, 120));
@@ -563,7 +564,12 @@ final class ClientCommandsIT {
         Path markerFile = directory.resolve("receipts.jsonl.resume");
         String marker = Files.readString(markerFile);
         String first = JSON.readTree(marker).get("sealing_session").asString();
-        String second = keys.createSealer(1).getCurrentSession().exportSecret().toBase64();
+        String second = ClientConfig.read(clientFile)
+                .getSealingDirectory()
+                .createSealer(1)
+                .getCurrentSession()
+                .exportSecret()
+                .toBase64();
         Files.writeString(markerFile, marker.replace(first, first + ",1:" + second + ";1;" + first));
         Path input = writeInput("a\nb\nc\n");
 

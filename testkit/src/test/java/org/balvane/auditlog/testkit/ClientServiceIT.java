@@ -126,7 +126,7 @@ final class ClientServiceIT {
         });
         loops = Sockets.createEventLoops("test", 1);
         member = cluster.getDirectory().getMember(0);
-        client = AuditLogClient.open(member.getClientFile());
+        client = PlaintextClients.openClient(member.getClientFile());
         chain = client.getConfigurations();
     }
 

@@ -41,7 +41,7 @@ final class CrossShardIT {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws Exception {
         cluster = LocalCluster.startNew(directory, MEMBER_COUNT, 2, LaunchHooks.NONE);
-        client = AuditLogClient.open(cluster.getDirectory().getMember(0).getClientFile());
+        client = PlaintextClients.openClient(cluster.getDirectory().getMember(0).getClientFile());
     }
 
     @AfterEach

@@ -60,7 +60,7 @@ final class LateEvidenceIT {
     @Test
     void storedHeadersConvictTheirSigners() throws Exception {
         try (AuditLogClient client =
-                AuditLogClient.open(cluster.getDirectory().getMember(3).getClientFile())) {
+                PlaintextClients.openClient(cluster.getDirectory().getMember(3).getClientFile())) {
             client.append(new Entry(Bytes.EMPTY, Bytes.fromUtf8("entry"))).get(1, TimeUnit.MINUTES);
         }
         cluster.stop(WITNESS);

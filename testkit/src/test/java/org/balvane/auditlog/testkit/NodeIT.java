@@ -34,7 +34,7 @@ final class NodeIT {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws Exception {
         cluster = LocalCluster.startNew(directory, 4, 1, LaunchHooks.NONE);
-        client = AuditLogClient.open(cluster.getDirectory().getMember(0).getClientFile());
+        client = PlaintextClients.openClient(cluster.getDirectory().getMember(0).getClientFile());
         appendEntry();
         leader = new NodeId(readHealth(new NodeId(0, 0)).leader(), 0);
         follower = new NodeId((leader.member() + 1) % 4, 0);

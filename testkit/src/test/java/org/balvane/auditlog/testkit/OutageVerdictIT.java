@@ -67,7 +67,8 @@ final class OutageVerdictIT {
         JsonNode statusInOutage = fetchStatus();
         Instant since = Instant.now();
         try (AuditLogClient client = AuditLogClient.open(
-                ClientConfig.read(getClientFile()), ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2)))) {
+                ClientConfig.read(getClientFile()),
+                ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2)).withPlaintext(true))) {
             CompletableFuture<SavedEntry> saved =
                     client.append(new Entry(Bytes.fromUtf8("patient"), Bytes.fromUtf8("read")));
             cluster.start(stopped);

@@ -64,7 +64,7 @@ final class StoredHistoryIT {
         cluster = LocalCluster.open(root.resolve("cluster"), LaunchHooks.NONE);
         genesis = cluster.getDirectory().getGenesisFile();
         startNodes(cluster.getNodes());
-        client = AuditLogClient.open(cluster.getDirectory().getMember(0).getClientFile());
+        client = PlaintextClients.openClient(cluster.getDirectory().getMember(0).getClientFile());
         appendEntries(ENTRY_COUNT);
         for (NodeId node : cluster.getNodes()) {
             waitUntil(
@@ -205,7 +205,7 @@ final class StoredHistoryIT {
     /** Submits the first entry again under its sequence number, as a producer does that lost its receipt. */
     private void assertResubmissionFindsPrunedEntry() throws Exception {
         client.close();
-        client = AuditLogClient.open(cluster.getDirectory().getMember(0).getClientFile());
+        client = PlaintextClients.openClient(cluster.getDirectory().getMember(0).getClientFile());
         byte[] data = new byte[1000];
         new Random(SEED).nextBytes(data);
         try (ProducerStream stream = client.lockStream(receipts.getFirst().leaf().producer().stream())) {

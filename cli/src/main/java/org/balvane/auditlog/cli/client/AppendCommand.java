@@ -75,8 +75,9 @@ public final class AppendCommand implements Callable<Integer> {
         boolean isRegularInput = Files.isRegularFile(isStandardInput ? Path.of("/dev/stdin") : inputFile);
         try (InputStream input =
                         isStandardInput ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(inputFile);
-                AuditLogClient client = clientOptions.openClient(
-                        ClientOptions.DEFAULT.withMaxBufferedBytes(AppendJob.MAX_PENDING_BYTES))) {
+                AuditLogClient client = clientOptions.openClient(ClientOptions.DEFAULT
+                        .withMaxBufferedBytes(AppendJob.MAX_PENDING_BYTES)
+                        .withPlaintext(isPlaintext))) {
             appendLines(
                     client,
                     new BufferedInputStream(isRegularInput ? input : new PipeInput(input)),

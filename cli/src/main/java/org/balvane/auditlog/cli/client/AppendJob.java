@@ -220,7 +220,7 @@ final class AppendJob {
 
     private CompletableFuture<SavedEntry> submit(EntryPrefetcher.Prefetched next)
             throws AppendException, InterruptedException {
-        return producer.append(producer.getNextSequence(), input.updateEntry(next.entry(), next.ordinal()));
+        return producer.appendAsStored(producer.getNextSequence(), input.updateEntry(next.entry(), next.ordinal()));
     }
 
     private SavedEntry awaitSaved(Submitted first) throws IOException, InterruptedException, ExecutionException {

@@ -65,6 +65,7 @@ enum OutputFormat {
     private static String formatContent(EntryView view) {
         return switch (view.seal()) {
             case NONE, OPENED -> PrintableText.formatText(view.data());
+            case AUTHOR_UNVERIFIED -> "[author unverified] " + PrintableText.formatText(view.data());
             case CLOSED -> "[sealed; no identity opens it]";
             case INVALID -> "[sealed incorrectly by its producer]";
         };

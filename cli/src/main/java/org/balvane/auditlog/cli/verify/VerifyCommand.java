@@ -78,10 +78,14 @@ public final class VerifyCommand {
         spec.commandLine()
                 .getErr()
                 .println("OK: these " + entry.data().length() + " bytes are entry " + receipt.index() + " of shard "
-                        + receipt.getShard() + ", from member "
+                        + receipt.getShard()
+                        + (disclosure.isAuthorVerified() ? ", from member " : ", appended by member ")
                         + receipt.leaf().producer().member()
                         + (details == null ? "" : " (" + details.memberName() + "), at log time " + details.time())
-                        + ", with routing key " + PrintableText.formatQuoted(entry.key()));
+                        + ", with routing key " + PrintableText.formatQuoted(entry.key())
+                        + (disclosure.isAuthorVerified()
+                                ? ""
+                                : "; author unverified, because seal version 1 names none"));
     }
 
     @Command(name = "evidence", description = "Checks a proof of equivocation, and names the member.")

@@ -57,7 +57,8 @@ final class PipeStateTest {
     @Test
     void sealedRerunFindsTheStateOfAPlaintextAppend() throws IOException {
         Path interrupted = interruptAppend("a\n");
-        SealingDirectory keys = new SealingDirectory(directory);
+        SealingDirectory keys =
+                new SealingDirectory(directory, new org.balvane.auditlog.client.seal.Author(Hash.ZERO, 0, KEY));
         keys.createTagSecret();
         keys.createKeys("member");
 
@@ -144,7 +145,8 @@ final class PipeStateTest {
 
     @Test
     void secondRotationResealsAgain() throws IOException {
-        SealingDirectory keys = new SealingDirectory(directory);
+        SealingDirectory keys =
+                new SealingDirectory(directory, new org.balvane.auditlog.client.seal.Author(Hash.ZERO, 0, KEY));
         keys.createTagSecret();
         keys.createKeys("first");
         String sessions = openSealed(keys).formatSessions();
@@ -161,7 +163,8 @@ final class PipeStateTest {
 
     @Test
     void everyEarlierSealingIsKeptUntilAReceiptExcludesIt() throws IOException {
-        SealingDirectory keys = new SealingDirectory(directory);
+        SealingDirectory keys =
+                new SealingDirectory(directory, new org.balvane.auditlog.client.seal.Author(Hash.ZERO, 0, KEY));
         keys.createTagSecret();
         keys.createKeys("first");
         EntrySource input = openSealed(keys);

@@ -70,7 +70,7 @@ public final class KeyMatcher {
         EntryView view = opener.open(storedKey, data, appender);
         // Anybody can copy a tag from the log, so it decides only if the original key is unreadable.
         return switch (view.seal()) {
-            case NONE, OPENED -> {
+            case NONE, OPENED, AUTHOR_UNVERIFIED -> {
                 if (view.key().equals(key)) {
                     yield Result.MATCH;
                 }

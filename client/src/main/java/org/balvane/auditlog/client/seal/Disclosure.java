@@ -30,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entry the original routing key and data
  * @param details null if the document has no headers to prove them
+ * @param isAuthorVerified false for seal version 1, whose content the appending member may have copied without being able to read it
  */
 public record Disclosure(
-        Receipt receipt, Entry entry, @Nullable Details details) {
+        Receipt receipt, Entry entry, @Nullable Details details, boolean isAuthorVerified) {
     private static final Set<String> DETAIL_FIELDS = Set.of("time", "member_name", "key", "entry", "headers");
 
     /** The fields that a reader needs no cryptography for, and the {@code headers} that prove the first two. All but those two are base64. */
@@ -74,13 +75,15 @@ public record Disclosure(
         Bytes storedData = Bytes.fromBase64(proof.storedEntry());
         Bytes entryKey = Bytes.fromBase64(proof.entryKey());
         int member = receipt.leaf().producer().member();
+        boolean isAuthorVerified = !Entry.isSealed(storedData) || SealedData.namesAuthor(storedData);
         Map<?, ?> fields = Json.parse(json, Map.class);
         if (Collections.disjoint(fields.keySet(), DETAIL_FIELDS)) {
             // Without headers the entry's epoch is unknown, and the disclosure names no occupant of the member number.
             List<Author> occupants = IntStream.rangeClosed(0, chain.getEpoch())
                     .mapToObj(epoch -> Author.fromEpoch(chain, epoch, member))
                     .toList();
-            return new Disclosure(receipt, openContent(receipt, storedData, entryKey, occupants, chain), null);
+            return new Disclosure(
+                    receipt, openContent(receipt, storedData, entryKey, occupants, chain), null, isAuthorVerified);
         }
         Details claimed = Json.parse(json, Details.class);
         CertifiedRange range = Decoder.decode(Bytes.fromBase64(claimed.headers()), CertifiedRange::readFrom);
@@ -90,7 +93,7 @@ public record Disclosure(
         if (!claimed.equals(deriveDetails(receipt, entry, range, chain))) {
             throw new VerificationException("time, member_name, key or entry is not what the disclosure proves");
         }
-        return new Disclosure(receipt, entry, claimed);
+        return new Disclosure(receipt, entry, claimed, isAuthorVerified);
     }
 
     private static Committee findCommittee(Receipt receipt, CertifiedRange range, ConfigurationChain chain)

@@ -16,6 +16,11 @@ public final class KeyTagger {
         this.shardCount = shardCount;
     }
 
+    /** Returns whether {@code key} has the form of a tag. The first byte of its counter is 0, for any number of shards. */
+    static boolean isTag(Bytes key) {
+        return key.length() == DIGEST_LENGTH + Integer.BYTES && key.array()[key.offset() + DIGEST_LENGTH] == 0;
+    }
+
     /**
      * Returns the key's truncated HMAC, followed by the lowest counter with which the tag routes to the key's own shard.
      * So all entries with one key have one order, whichever member seals them.

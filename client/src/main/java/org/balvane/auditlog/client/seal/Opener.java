@@ -52,7 +52,10 @@ public final class Opener {
                 return new EntryView(EntryView.Seal.CLOSED, key, data);
             }
             Entry original = sealed.open(entryKey, appender == null ? null : List.of(appender));
-            return new EntryView(EntryView.Seal.OPENED, original.key(), original.data());
+            return new EntryView(
+                    sealed.hasAuthor() ? EntryView.Seal.OPENED : EntryView.Seal.AUTHOR_UNVERIFIED,
+                    original.key(),
+                    original.data());
         } catch (FormatException | VerificationException e) {
             return new EntryView(EntryView.Seal.INVALID, key, data);
         }

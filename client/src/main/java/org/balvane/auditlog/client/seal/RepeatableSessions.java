@@ -21,9 +21,10 @@ final class RepeatableSessions {
         startFirstSession(currentSession);
         if (ordinal > highestOrdinal) {
             SealingSession current = currentSession.get();
-            if (isExported && !current.hasSameRecipients(getSession(ordinal))) {
-                throw new IllegalStateException("the recipients have changed since the session of ordinal " + ordinal
-                        + " was exported; call exportSession(firstNewOrdinal) and store its result");
+            if (isExported && !current.isSealedLike(getSession(ordinal))) {
+                throw new IllegalStateException(
+                        "the recipients or the seal version have changed since the session of ordinal " + ordinal
+                                + " was exported; call exportSession(firstNewOrdinal) and store its result");
             }
             startSession(highestOrdinal + 1, current);
             highestOrdinal = ordinal;
@@ -67,9 +68,9 @@ final class RepeatableSessions {
         isExported = true;
     }
 
-    /** Does nothing if {@code firstOrdinal} has the recipients of {@code session} already. */
+    /** Does nothing if {@code firstOrdinal} has the recipients and author of {@code session} already. */
     private void startSession(long firstOrdinal, SealingSession session) {
-        if (!session.hasSameRecipients(getSession(firstOrdinal))) {
+        if (!session.isSealedLike(getSession(firstOrdinal))) {
             sessionsByFirstOrdinal.put(firstOrdinal, session);
         }
     }

@@ -38,10 +38,10 @@ record SealedData(
     private static final Bytes TRANSFER_KEY_INFO = Bytes.fromUtf8("auditlog seal v3 transfer key");
 
     /** Returns the start of the header, which all entries of a session share. */
-    static Bytes encodeSessionHeader(List<WrappedKey> wrappedKeys, boolean hasAuthor) {
+    static Bytes encodeSessionHeader(List<WrappedKey> wrappedKeys) {
         return new Encoder()
                 .writeRaw(Entry.SEALED_PREFIX)
-                .writeU8(hasAuthor ? VERSION_WITH_AUTHOR : VERSION_WITHOUT_AUTHOR)
+                .writeU8(VERSION_WITH_AUTHOR)
                 .writeList(wrappedKeys)
                 .toBytes();
     }

@@ -109,6 +109,11 @@ public final class Sealer {
         return SealingSession.importSecret(secret, tagger, directory.encodeAuthorId());
     }
 
+    /** Returns a name for the author and the tag secret, on which the bytes of a session's entries depend. */
+    public String computeId() {
+        return tagger.computeTag(directory.encodeAuthorId()).slice(0, 8).toHex();
+    }
+
     private SealingSession requireCurrentSession() {
         try {
             return getCurrentSession();

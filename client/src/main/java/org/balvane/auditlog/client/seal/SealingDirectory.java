@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A directory of sealing keys. Entries are sealed for every {@code NAME.recipient}, any {@code NAME.identity} opens the
  * entries sealed for its recipient, and {@code tag.secret} turns routing keys into tags.
  *
- * @param author the member that appends what is sealed here; with null, a copy that another member appends opens too
+ * @param author the member that appends what is sealed here; with null, the directory cannot seal
  */
 public record SealingDirectory(Path path, @Nullable Author author) {
     private static final String RECIPIENT = "recipient";
@@ -86,7 +86,7 @@ public record SealingDirectory(Path path, @Nullable Author author) {
         return getFile(name, RECIPIENT);
     }
 
-    /** Returns a sealer that follows this directory's recipients. It needs no identity. */
+    /** Returns a sealer that follows this directory's recipients. It needs an author, but no identity. */
     public Sealer createSealer(int shardCount) throws IOException {
         var _ = readRecipients();
         Sealer sealer = new Sealer(this, createTagger(shardCount));
@@ -95,7 +95,11 @@ public record SealingDirectory(Path path, @Nullable Author author) {
     }
 
     Bytes encodeAuthorId() {
-        return author == null ? Bytes.EMPTY : author.computeId();
+        if (author == null) {
+            throw new FormatException(path + ": cannot seal without an author, or another member's copy of an entry"
+                    + " would open too; take the directory from ClientConfig.getSealingDirectory() of a client");
+        }
+        return author.computeId();
     }
 
     List<Bytes> readRecipients() throws IOException {

@@ -31,8 +31,7 @@ public final class SealingSession {
         List<WrappedKey> wrappedKeys = recipients.stream()
                 .map(recipient -> WrappedKey.wrap(sessionKey, recipient))
                 .toList();
-        return new SealingSession(
-                sessionKey, SealedData.encodeSessionHeader(wrappedKeys, authorId.length() > 0), tagger, authorId);
+        return new SealingSession(sessionKey, SealedData.encodeSessionHeader(wrappedKeys), tagger, authorId);
     }
 
     static SealingSession importSecret(Bytes secret, KeyTagger tagger, Bytes authorId) {
@@ -80,12 +79,9 @@ public final class SealingSession {
         return new Entry(tagger.computeTag(entry.key()), SealedData.seal(sessionHeader, sessionKey, salt, plaintext));
     }
 
-    /** Returns the {@link SpooledSeal} of {@link #seal}. An entry without an author needs no transfer key. */
+    /** Returns the {@link SpooledSeal} of {@link #seal}. */
     Entry sealForSpool(Entry entry, long ordinal) {
         Entry sealed = seal(entry, ordinal);
-        if (authorId.length() == 0) {
-            return sealed;
-        }
         Bytes entryKey = SealedData.deriveEntryKey(
                 sessionKey, sealed.data().slice(sessionHeader.length(), SealedData.SALT_LENGTH));
         return SpooledSeal.encodeEntry(sealed, authorId, SealedData.deriveTransferKey(entryKey));
@@ -105,6 +101,11 @@ public final class SealingSession {
     /** Returns the input of {@link Sealer#importSession}. It opens every entry of the session. */
     public Bytes exportSecret() {
         return encodeSecret(sessionKey, sessionHeader, authorId);
+    }
+
+    /** Returns whether both sessions have the same recipients and author. One of an earlier release has no author. */
+    boolean isSealedLike(SealingSession other) {
+        return hasSameRecipients(other) && hasSameAuthor(other);
     }
 
     public boolean hasSameRecipients(SealingSession other) {

@@ -284,7 +284,7 @@ class SealingTest {
     }
 
     private SealingDirectory createKeys(String name) throws IOException {
-        SealingDirectory directory = new SealingDirectory(root.resolve(name));
+        SealingDirectory directory = new SealingDirectory(root.resolve(name), Version1Seals.ANY_AUTHOR);
         directory.createKeys(name);
         directory.createTagSecret();
         return directory;

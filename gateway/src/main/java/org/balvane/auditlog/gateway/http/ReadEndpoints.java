@@ -115,7 +115,7 @@ public final class ReadEndpoints {
         LogEntry entry = fetchEntry(call);
         EntryView view = loadOpener().open(entry);
         return switch (view.seal()) {
-            case NONE, OPENED -> view.data();
+            case NONE, OPENED, AUTHOR_UNVERIFIED -> view.data();
             case CLOSED, INVALID -> throw createSealedError();
         };
     }

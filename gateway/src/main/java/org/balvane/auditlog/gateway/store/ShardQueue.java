@@ -672,7 +672,7 @@ final class ShardQueue {
         int length = encoded.length();
         CompletableFuture<SavedEntry> result;
         try {
-            result = producer.append(producer.getNextSequence(), decodeEntry(encoded));
+            result = producer.appendAsStored(producer.getNextSequence(), decodeEntry(encoded));
         } catch (AppendException e) {
             result = CompletableFuture.failedFuture(e);
         }

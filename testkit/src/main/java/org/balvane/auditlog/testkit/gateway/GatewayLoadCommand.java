@@ -42,6 +42,8 @@ import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.GatewaySettings;
@@ -157,7 +159,9 @@ public final class GatewayLoadCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         GatewaySettings settings = GatewaySettings.read(settingsFile);
         EventLoopGroup loops = Sockets.createEventLoops("load", 6);
-        try (AuditLogClient client = AuditLogClient.open(settingsFile.resolveSibling(settings.client()))) {
+        try (AuditLogClient client = AuditLogClient.open(
+                ClientConfig.read(settingsFile.resolveSibling(settings.client())),
+                ClientOptions.DEFAULT.withPlaintext(true))) {
             client.prepareAppends().get();
             generateLoad(client, openConnections(loops, settings.http()));
         } finally {

@@ -67,7 +67,9 @@ final class AppenderIT {
     @BeforeAll
     static void openSpool() throws Exception {
         cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
-        client = AuditLogClient.open(loadFiles(60).client(), ClientOptions.DEFAULT);
+        client = AuditLogClient.open(
+                loadFiles(60).client(),
+                ClientOptions.DEFAULT.withPlaintext(loadFiles(60).settings().plaintext()));
         database = new Database(
                 root.resolve("database"), client.getConfigurations().getGenesisHash());
         Supervisor supervisor = new Supervisor();

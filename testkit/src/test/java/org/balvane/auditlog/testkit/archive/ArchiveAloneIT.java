@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.client.AuditLogClient;
-import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -157,12 +156,11 @@ final class ArchiveAloneIT {
 
     private void appendEntries(String occasion) throws Exception {
         for (int member = 0; member < SEALING_MEMBER_COUNT; member++) {
-            Sealer sealer = getMember(member).getSealingDirectory().createSealer(1);
             expectedEntries.add("a nurse of member " + member + " read the chart " + occasion);
             try (AuditLogClient client = AuditLogClient.open(getMember(member).getClientFile())) {
                 for (String key : List.of("Patient/8", PATIENT)) {
-                    Receipt receipt = client.append(sealer.seal(
-                                    new Entry(Bytes.fromUtf8(key), Bytes.fromUtf8(expectedEntries.getLast()))))
+                    Receipt receipt = client.append(
+                                    new Entry(Bytes.fromUtf8(key), Bytes.fromUtf8(expectedEntries.getLast())))
                             .get(1, TimeUnit.MINUTES)
                             .getReceipt();
                     if (receipt.index() == 0) {

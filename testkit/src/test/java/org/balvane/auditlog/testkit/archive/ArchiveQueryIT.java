@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
@@ -166,7 +167,7 @@ final class ArchiveQueryIT extends OfflineTestBase {
 
     @Test
     void aSealedEntryOutsideTheShardOfItsKeyHasNoDisclosure() throws Exception {
-        SealingDirectory keys = new SealingDirectory(root.resolve("keys"));
+        SealingDirectory keys = new SealingDirectory(root.resolve("keys"), Author.fromEpoch(cluster.chain, 0, 1));
         keys.createKeys("member-1");
         keys.createTagSecret();
         Entry sealed = keys.createSealer(2)

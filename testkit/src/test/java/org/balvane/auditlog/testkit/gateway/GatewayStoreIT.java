@@ -212,7 +212,7 @@ final class GatewayStoreIT {
                 try (ProducerStream stream = client.lockStream(number);
                         Producer producer = stream.openProducer(
                                 client.computeShard(Bytes.fromUtf8("rollback")), ProducerState.INITIAL)) {
-                    producer.append(0, new Entry(Bytes.fromUtf8("rollback"), Bytes.fromUtf8("other")))
+                    producer.appendAsStored(0, new Entry(Bytes.fromUtf8("rollback"), Bytes.fromUtf8("other")))
                             .get();
                 }
             }

@@ -114,7 +114,7 @@ final class LedgerVersionIT {
         Entry entry = new Entry(Bytes.fromUtf8("key"), Bytes.fromUtf8("data"));
         return client.lockStream(stream)
                 .openProducer(client.computeShard(entry.key()), ProducerState.INITIAL)
-                .append(0, entry);
+                .appendAsStored(0, entry);
     }
 
     private void revokeRunningGateway() throws Exception {

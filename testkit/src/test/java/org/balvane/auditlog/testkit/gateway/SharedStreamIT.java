@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.PlaintextClients;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,7 +110,7 @@ final class SharedStreamIT {
     }
 
     private AuditLogClient openClientOfStreamZero(String name) throws Exception {
-        AuditLogClient client = AuditLogClient.open(copyClientFile(name));
+        AuditLogClient client = PlaintextClients.openClient(copyClientFile(name));
         for (int number = 1; number < 120; number++) {
             try (ProducerStream stream = client.lockStream(number)) {
                 stream.setRetained(true);

@@ -18,6 +18,7 @@ import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.balvane.auditlog.testkit.PlaintextClients;
 
 /** Appends about 100 entries a second over all shards, and writes their receipts. Any failed append fails the test. */
 final class BackgroundLoad implements AutoCloseable {
@@ -64,7 +65,7 @@ final class BackgroundLoad implements AutoCloseable {
 
     private void appendUntilStopped(Path clientFile, Path receiptsFile) throws Exception {
         ReceiptJson json = new ReceiptJson();
-        try (AuditLogClient client = AuditLogClient.open(clientFile);
+        try (AuditLogClient client = PlaintextClients.openClient(clientFile);
                 OutputStream output = Files.newOutputStream(receiptsFile)) {
             while (!stopped.get()) {
                 List<CompletableFuture<SavedEntry>> batch = new ArrayList<>();

@@ -57,7 +57,8 @@ public final class Workload {
 
     private Workload(Path clientFile, Path historyDirectory) throws IOException {
         ClientConfig config = ClientConfig.read(clientFile);
-        client = AuditLogClient.open(config, ClientOptions.DEFAULT.withTimeout(APPEND_TIMEOUT), runtime);
+        client = AuditLogClient.open(
+                config, ClientOptions.DEFAULT.withTimeout(APPEND_TIMEOUT).withPlaintext(true), runtime);
         member = config.getHomeMember();
         history = HistoryFile.createUnbuffered(historyDirectory);
         readers = new Readers(member, clientFile, runtime, client.getShardCount(), history);
