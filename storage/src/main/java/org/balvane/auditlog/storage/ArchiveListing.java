@@ -8,9 +8,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -228,16 +230,22 @@ public final class ArchiveListing {
         archive.listFiles(getMemberPrefix(shard)).forEach(this::addFile);
     }
 
-    /** Returns the keys of the segments, indexes and markers that {@code expiry} covers, oldest first, with their ranges. */
-    public SortedMap<String, SegmentRange> listExpiredKeys(Expiry expiry) throws IOException {
-        SortedMap<String, SegmentRange> rangesByKey = new TreeMap<>();
+    /**
+     * Returns the keys of the segments, indexes and markers that {@code expiry} covers, with their ranges, in the order of deletion:
+     * oldest first, and each segment before its other files, so that one whose deletion is refused keeps them.
+     */
+    public SequencedMap<String, SegmentRange> listExpiredKeys(Expiry expiry) throws IOException {
+        SortedMap<SegmentRange, List<String>> keysByRange = new TreeMap<>(segments.comparator());
         for (String key : archive.listVersionedKeys(Archive.getPrefix(shard))) {
             Matcher file = SEGMENT_FILE_KEY.matcher(key);
             SegmentRange range = file.matches() ? SegmentRange.parse(file.group(1) + ".segment") : null;
             if (range != null && expiry.covers(range)) {
-                rangesByKey.put(key, range);
+                List<String> keys = keysByRange.computeIfAbsent(range, _ -> new ArrayList<>());
+                keys.add(key.endsWith(".segment") ? 0 : keys.size(), key);
             }
         }
+        SequencedMap<String, SegmentRange> rangesByKey = new LinkedHashMap<>();
+        keysByRange.forEach((range, keys) -> keys.forEach(key -> rangesByKey.put(key, range)));
         return rangesByKey;
     }
 

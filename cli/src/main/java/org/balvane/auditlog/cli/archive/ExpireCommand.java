@@ -1,6 +1,7 @@
 package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchiveListing;
+import org.balvane.auditlog.storage.DeletionLock;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
@@ -171,24 +173,37 @@ public final class ExpireCommand implements Callable<Integer> {
             failures.add(new CommandException(
                     ExitCode.UNAVAILABLE, "shard " + shard + ": " + problem + "; it may hold expired entries"));
         }
-        if (!listing.hasCompleteMemberList() && !listing.listExpiredKeys(expiry).isEmpty()) {
-            return recordKeptSegments(expiry, describeUnknownMembers(archive, listing));
+        Map<String, SegmentRange> rangesByKey = listing.listExpiredKeys(expiry);
+        if (rangesByKey.isEmpty()) {
+            return describeExpiry(archive, expiry);
+        }
+        if (!listing.hasCompleteMemberList()) {
+            return recordKeptSegments(ExitCode.UNAVAILABLE, expiry, describeUnknownMembers(archive, listing));
         }
         Set<String> dependentNames = new TreeSet<>();
-        for (Map.Entry<String, SegmentRange> file :
-                listing.listExpiredKeys(expiry).entrySet()) {
-            // A member may begin to use the archive during a long run.
-            listing.reloadMembers();
-            List<String> names = listDependentNames(source, listing, expiry, file.getValue());
-            if (names.isEmpty()) {
-                archive.deleteFile(file.getKey());
+        try (DeletionLock _ = archive.lockForDeletion(expiry)) {
+            for (Map.Entry<String, SegmentRange> file : rangesByKey.entrySet()) {
+                // A member may begin to use the archive during a long run.
+                listing.reloadMembers();
+                List<String> names = listDependentNames(source, listing, expiry, file.getValue());
+                dependentNames.addAll(names);
+                try {
+                    if (names.isEmpty()) {
+                        archive.deleteFile(file.getKey());
+                    }
+                } catch (CommandException | FileSystemException e) {
+                    return recordKeptSegments(
+                            ExitCode.BAD_INPUT,
+                            expiry,
+                            "and stay readable, since the deletion of " + file.getKey() + " was refused: "
+                                    + e.getMessage());
+                }
             }
-            dependentNames.addAll(names);
         }
         if (dependentNames.isEmpty()) {
             return describeExpiry(archive, expiry);
         }
-        return recordKeptSegments(expiry, describeDependents(archive, dependentNames));
+        return recordKeptSegments(ExitCode.UNAVAILABLE, expiry, describeDependents(archive, dependentNames));
     }
 
     /** Returns the other members that use the archive and have not expired {@code range}. */
@@ -216,11 +231,11 @@ public final class ExpireCommand implements Callable<Integer> {
                 + listing.getCompleteMemberListKey() + " there and repeat the command";
     }
 
-    private String recordKeptSegments(Expiry expiry, String cause) {
+    private String recordKeptSegments(int exitCode, Expiry expiry, String cause) {
         String result = "the record of " + expiry.signer().name() + " up to index "
                 + expiry.header().treeSize() + " is stored, but segments were kept " + cause;
         failures.add(new CommandException(
-                ExitCode.UNAVAILABLE, "shard " + expiry.header().origin().shard() + ": " + result));
+                exitCode, "shard " + expiry.header().origin().shard() + ": " + result));
         return result;
     }
 

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -104,6 +103,9 @@ final class S3Archive implements Archive {
                             override.defaultProfileFile(ProfileFile.aggregator().build()))
                     .httpClientBuilder(UrlConnectionHttpClient.builder())
                     .forcePathStyle(true)
+                    // Left unset, these come from the environment, and conflict with an explicit endpoint.
+                    .fipsEnabled(false)
+                    .dualstackEnabled(false)
                     // Not every store supports the newer checksums, and each upload is read back anyway.
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -156,7 +158,7 @@ final class S3Archive implements Archive {
     @Override
     public boolean upload(String key, Path source) throws IOException {
         // Some stores ignore or do not implement If-None-Match.
-        if (listFiles(key).stream().anyMatch(file -> file.key().equals(key))) {
+        if (containsFile(key)) {
             return false;
         }
         RequestBody body = RequestBody.fromFile(source);
@@ -229,15 +231,18 @@ final class S3Archive implements Archive {
                 .toList();
     }
 
+    /** A request without a version id would add a delete marker, which hides even a version that Object Lock retains. */
     @Override
     public void deleteFile(String key) throws IOException {
-        // In a bucket with versioning this only adds a delete marker.
-        call(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
-        for (ObjectIdentifier version : listVersions(key)) {
-            if (version.key().equals(prefix + key)) {
-                call(() -> client.deleteObject(
-                        request -> request.bucket(bucket).key(version.key()).versionId(version.versionId())));
-            }
+        List<ObjectIdentifier> versions = listVersions(key).stream()
+                .filter(version -> version.key().equals(prefix + key))
+                .toList();
+        for (ObjectIdentifier version : versions) {
+            call(() -> client.deleteObject(
+                    request -> request.bucket(bucket).key(version.key()).versionId(version.versionId())));
+        }
+        if (versions.isEmpty() && containsFile(key)) {
+            call(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
         }
     }
 
@@ -251,16 +256,22 @@ final class S3Archive implements Archive {
         return location;
     }
 
-    /** Lists the versions and delete markers of the objects whose keys start with {@code keyPrefix}. */
+    private boolean containsFile(String key) throws IOException {
+        return listFiles(key).stream().anyMatch(file -> file.key().equals(key));
+    }
+
+    /**
+     * Lists the delete markers and then the versions, oldest first, of the objects whose keys start with {@code keyPrefix}. A
+     * deletion in that order that is refused at any step leaves the newest version readable.
+     */
     private List<ObjectIdentifier> listVersions(String keyPrefix) throws IOException {
+        List<ObjectIdentifier> markers = new ArrayList<>();
         List<ObjectIdentifier> versions = new ArrayList<>();
-        BiConsumer<String, String> addVersion = (key, versionId) -> versions.add(
-                ObjectIdentifier.builder().key(key).versionId(versionId).build());
         try {
             for (ListObjectVersionsResponse page : client.listObjectVersionsPaginator(
                     request -> request.bucket(bucket).prefix(prefix + keyPrefix))) {
-                page.versions().forEach(version -> addVersion.accept(version.key(), version.versionId()));
-                page.deleteMarkers().forEach(marker -> addVersion.accept(marker.key(), marker.versionId()));
+                page.deleteMarkers().forEach(marker -> markers.add(createIdentifier(marker.key(), marker.versionId())));
+                page.versions().forEach(version -> versions.add(createIdentifier(version.key(), version.versionId())));
             }
         } catch (SdkException e) {
             // A store without this request has no versioning.
@@ -268,7 +279,11 @@ final class S3Archive implements Archive {
                 throw translateFailure(e);
             }
         }
-        return versions;
+        return Stream.concat(markers.stream(), versions.reversed().stream()).toList();
+    }
+
+    private static ObjectIdentifier createIdentifier(String key, String versionId) {
+        return ObjectIdentifier.builder().key(key).versionId(versionId).build();
     }
 
     private void replaceObject(String key, RequestBody body) throws IOException {
@@ -347,6 +362,7 @@ final class S3Archive implements Archive {
         if (failure instanceof S3Exception refusal
                 && refusal.statusCode() < 500
                 && !refusal.isThrottlingException()
+                && !"RequestTimeout".equals(refusal.awsErrorDetails().errorCode())
                 && !hasStatus(failure, HttpURLConnection.HTTP_CONFLICT)) {
             throw new CommandException(ExitCode.BAD_INPUT, message);
         }

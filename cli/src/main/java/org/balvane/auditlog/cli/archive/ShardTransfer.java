@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.Expiry;
+import org.balvane.auditlog.storage.ScrubCursor;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +128,7 @@ final class ShardTransfer {
         }
     }
 
-    /** Verifies the segments that were in the archive already, and scrubs a random sample of those whose present version has been verified before. */
+    /** Verifies the segments that were in the archive already, and scrubs the next of those whose present version has been verified before. */
     void verifyExistingSegments() throws IOException {
         for (SegmentRange range : listing.listSegments()) {
             try {
@@ -140,13 +140,16 @@ final class ShardTransfer {
                 addFailure(e);
             }
         }
-        List<SegmentRange> sample = new ArrayList<>(unreadRanges);
-        Collections.shuffle(sample);
+        ScrubCursor cursor = target.getScrubCursor(shard);
         long remainingBytes = Math.max(MIN_SCRUBBED_BYTES, copiedBytes);
-        for (int index = 0; index < sample.size() && remainingBytes > 0; index++) {
-            Archive.StoredFile segment = Objects.requireNonNull(listing.findSegment(sample.get(index)));
+        for (SegmentRange range : cursor.sortByDueTime(unreadRanges)) {
+            Archive.StoredFile segment = Objects.requireNonNull(listing.findSegment(range));
+            scrubSegment(range, segment);
             remainingBytes -= segment.size();
-            scrubSegment(sample.get(index), segment);
+            if (remainingBytes <= 0) {
+                cursor.store(range);
+                break;
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
@@ -25,7 +26,9 @@ import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.DeletionLock;
 import org.balvane.auditlog.storage.Expiry;
+import org.balvane.auditlog.storage.ScrubCursor;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -91,6 +94,15 @@ final class VerifiedArchive implements Closeable {
         uploadAndCompare(expiry.getArchiveKey(), expiry.text().getBytes(StandardCharsets.UTF_8));
     }
 
+    ScrubCursor getScrubCursor(int shard) {
+        return new ScrubCursor(archive, shard);
+    }
+
+    DeletionLock lockForDeletion(Expiry expiry) throws IOException {
+        return DeletionLock.acquire(
+                archive, expiry.header().origin().shard(), expiry.header().height());
+    }
+
     void deleteFile(String key) throws IOException {
         archive.deleteFile(key);
     }
@@ -141,9 +153,20 @@ final class VerifiedArchive implements Closeable {
         }
     }
 
-    /** Throws unless the archived copy of the {@code part} of {@code file} exists, is another file, and would survive a power loss. */
+    /**
+     * Throws unless the archived copy of the {@code part} of {@code file} exists, is another file, would survive a power loss, and is
+     * not being deleted. The node's member must be registered first; see {@link DeletionLock}.
+     */
     void syncCopy(int shard, SegmentFile file, SegmentRange part) throws IOException {
         refuseSameFile(shard, file);
+        Optional<String> lockKey = DeletionLock.findHeld(archive, shard, part);
+        if (lockKey.isPresent()) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "shard " + shard + ": an 'auditlog expire' may be deleting the copy of " + part + " in " + archive
+                            + ", so that segment and later ones were kept; repeat the command after it has ended, and delete "
+                            + lockKey.get() + " there only if it was killed");
+        }
         archive.syncFile(Archive.getKey(shard, part));
     }
 

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,9 +34,7 @@ class S3ArchiveTest {
             }
         });
         server.start();
-        String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
-        try (S3Archive archive =
-                new S3Archive("s3://audit", new S3Archive.Settings(1, endpoint, "us-east-1", "key", "secret", "", 7))) {
+        try (S3Archive archive = openArchive(server.getAddress().getPort())) {
             archive.upload("shards/0/file", Files.writeString(directory.resolve("segment"), "abc"));
         } finally {
             server.stop(0);
@@ -43,6 +42,26 @@ class S3ArchiveTest {
 
         // The MD5 of "abc" in RFC 1321, in base64.
         assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+    }
+
+    @Test
+    void aRequestTimeoutIsRetryable() throws Exception {
+        byte[] response = "<Error><Code>RequestTimeout</Code></Error>".getBytes(StandardCharsets.UTF_8);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+                exchange.sendResponseHeaders(400, response.length);
+                exchange.getResponseBody().write(response);
+            }
+        });
+        server.start();
+        try (S3Archive archive = openArchive(server.getAddress().getPort())) {
+            assertThatThrownBy(() -> archive.writeFile("shards/0/file", new byte[1]))
+                    .isInstanceOf(IOException.class);
+        } finally {
+            server.stop(0);
+        }
     }
 
     @Test
@@ -58,5 +77,11 @@ class S3ArchiveTest {
                     .isInstanceOf(IOException.class)
                     .hasMessageContaining("no progress");
         }
+    }
+
+    private static S3Archive openArchive(int port) {
+        return new S3Archive(
+                "s3://audit",
+                new S3Archive.Settings(1, "http://127.0.0.1:" + port, "us-east-1", "key", "secret", "", 7));
     }
 }

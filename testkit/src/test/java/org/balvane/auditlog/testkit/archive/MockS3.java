@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 
@@ -31,7 +32,12 @@ final class MockS3 implements AutoCloseable {
     /** The bucket has versioning: these objects are deleted, but their versions are not. */
     final Set<String> noncurrentKeys = ConcurrentHashMap.newKeySet();
 
+    /** Runs before each deletion, while other requests are served. */
+    volatile Runnable beforeDeletion = () -> {};
+
+    /** Object Lock retains every version of every segment. */
     volatile boolean lockVersions;
+
     volatile boolean keepTags;
     volatile boolean damageUploads;
     volatile String sessionToken = "";
@@ -45,6 +51,7 @@ final class MockS3 implements AutoCloseable {
                 serveRequest(exchange);
             }
         });
+        server.setExecutor(Thread.ofVirtual()::start);
         server.start();
     }
 
@@ -89,14 +96,16 @@ final class MockS3 implements AutoCloseable {
     }
 
     private void deleteObject(HttpExchange exchange, String key) throws IOException {
+        beforeDeletion.run();
         boolean hasVersionId =
                 String.valueOf(exchange.getRequestURI().getQuery()).contains("versionId");
-        if (hasVersionId && lockVersions) {
+        if (hasVersionId && lockVersions && key.endsWith(".segment")) {
             sendError(exchange, 403, "AccessDenied");
             return;
         }
         if (hasVersionId) {
             noncurrentKeys.remove(key);
+            objects.remove(key);
         } else if (objects.remove(key) != null) {
             noncurrentKeys.add(key);
         }
@@ -109,7 +118,7 @@ final class MockS3 implements AutoCloseable {
             sendText(
                     exchange,
                     200,
-                    noncurrentKeys.stream()
+                    Stream.concat(noncurrentKeys.stream(), objects.keySet().stream())
                             .filter(key -> key.startsWith(prefix))
                             .map(key -> "<Version><Key>" + key + "</Key><VersionId>1</VersionId></Version>")
                             .collect(Collectors.joining("", "<ListVersionsResult>", "</ListVersionsResult>")));
