@@ -254,14 +254,14 @@ public final class LogStore implements Closeable {
         logWriter.sync(onDurable);
     }
 
-    /** Seals the open segment if it holds entries, finishes the queued writes, and releases the directory. */
+    /** Seals the open segment if it holds entries or is the log's first, finishes the queued writes, and releases the directory. */
     @Override
     public void close() throws IOException {
         if (closed.getAndSet(true)) {
             return;
         }
         synchronized (this) {
-            if (segment.getEntryCount() > 0) {
+            if (segment.getEntryCount() > 0 || segment.getStart().getHeight() == 0) {
                 requestSeal();
             }
             storeCheckpoint();

@@ -224,10 +224,13 @@ class LogStoreTest {
         for (int i = 0; i < 1500; i++) {
             idle.addBlock(0);
         }
-        try (TestStore test = new TestStore(new Disk(), root, idle, LogStore.DEFAULT_SEGMENT_BYTES)) {
-            test.appendTo(idle.getHeight());
+        // The first close seals the log's first segment.
+        for (long height : new long[] {1, idle.getHeight()}) {
+            try (TestStore test = new TestStore(new Disk(), root, idle, LogStore.DEFAULT_SEGMENT_BYTES)) {
+                test.appendTo(height);
+            }
         }
-        assertThat(Files.size(root.resolve("000000000001.open"))).isLessThan(600L * idle.getHeight());
+        assertThat(Files.size(root.resolve("000000000002.open"))).isLessThan(600L * idle.getHeight());
         try (TestStore test = TestStore.open(root, idle)) {
             assertThat(test.recovered.checkpoint()).isEqualTo(idle.certify(1500));
             assertThat(test.recovered.blocks()).hasSizeLessThan(1024);
