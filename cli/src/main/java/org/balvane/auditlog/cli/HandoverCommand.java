@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.cli.client.ClientMixin;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ClientOptions;
@@ -16,7 +17,6 @@ import org.balvane.auditlog.client.RefusedException;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.RefusalReason;
-import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,9 +36,7 @@ final class HandoverCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, TimeoutException, VerificationException {
         ClientConfig config = ClientConfig.read(operatorFile);
-        if (!(config.getIdentity() instanceof Identity.Operator operator)) {
-            throw new FormatException(operatorFile + " holds no operator certificate; use the member's operator.toml");
-        }
+        int member = ClientMixin.getOperatorMember(config, operatorFile);
         try (AuditLogClient client = AuditLogClient.open(config, ClientOptions.DEFAULT)) {
             List<Integer> shards = onlyShard == null
                     ? IntStream.range(0, client.getShardCount()).boxed().toList()
@@ -46,7 +44,7 @@ final class HandoverCommand implements Callable<Integer> {
             List<Integer> failedShards = new ArrayList<>();
             for (int shard : shards) {
                 try {
-                    System.out.println("shard " + shard + ": " + handOver(client, shard, operator.member()));
+                    System.out.println("shard " + shard + ": " + handOver(client, shard, member));
                 } catch (IOException | TimeoutException e) {
                     System.err.println("auditlog: shard " + shard + ": " + ErrorHandler.describe(e));
                     failedShards.add(shard);

@@ -29,8 +29,10 @@ import org.balvane.auditlog.cli.membership.RevocationCommand;
 import org.balvane.auditlog.cli.operations.CheckCommand;
 import org.balvane.auditlog.cli.operations.RenewCommand;
 import org.balvane.auditlog.cli.operations.SealingCommand;
+import org.balvane.auditlog.cli.operations.UpgradeCommand;
 import org.balvane.auditlog.cli.verify.AuditCommand;
 import org.balvane.auditlog.cli.verify.VerifyCommand;
+import org.balvane.auditlog.format.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -55,6 +57,7 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             GatewayCommand.class,
             HandoverCommand.class,
+            UpgradeCommand.class,
             CheckCommand.class,
             RenewCommand.class,
             SealingCommand.class,
@@ -126,10 +129,10 @@ public final class Main extends RootCommand {
         }
     }
 
-    static final class ManifestVersion implements CommandLine.IVersionProvider {
+    static final class ReleaseVersion implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"auditlog " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"auditlog " + Release.NAME};
         }
     }
 }

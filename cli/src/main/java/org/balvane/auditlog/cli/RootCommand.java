@@ -8,7 +8,7 @@ import picocli.CommandLine.ScopeType;
         name = "auditlog",
         description = "A Byzantine fault-tolerant, tamper-evident audit log.",
         mixinStandardHelpOptions = true,
-        versionProvider = Main.ManifestVersion.class,
+        versionProvider = Main.ReleaseVersion.class,
         scope = ScopeType.INHERIT,
         showDefaultValues = true,
         usageHelpAutoWidth = true)

@@ -30,11 +30,13 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.ReleaseStatus;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.Credentials;
@@ -380,6 +382,17 @@ public final class AuditLogClient implements AutoCloseable {
         call(shard, config.getHomeMember(), new Request.HandOver());
     }
 
+    /** Asks the home member's node for its release and ledger versions. */
+    public ReleaseStatus fetchReleaseStatus(int shard) throws IOException, VerificationException, InterruptedException {
+        return call(shard, config.getHomeMember(), new Request.GetRelease(), ReleaseStatus.class);
+    }
+
+    /** Replaces the consent of the home member's node to a ledger version. It needs that member's operator credential. */
+    public void setUpgradeConsent(int shard, UpgradeConsent consent)
+            throws IOException, VerificationException, InterruptedException {
+        call(shard, config.getHomeMember(), new Request.SetUpgradeConsent(consent));
+    }
+
     /** Offers the next configuration to one node of {@code shard}. It is active once a checkpoint has its epoch. */
     public void submitConfiguration(int shard, SignedConfiguration configuration)
             throws IOException, VerificationException, InterruptedException {
@@ -493,8 +506,13 @@ public final class AuditLogClient implements AutoCloseable {
 
     private void call(int shard, @Nullable Integer member, Request request)
             throws IOException, VerificationException, InterruptedException {
+        call(shard, member, request, Response.Accepted.class);
+    }
+
+    private <T extends Response> T call(int shard, @Nullable Integer member, Request request, Class<T> responseType)
+            throws IOException, VerificationException, InterruptedException {
         try (QuerySession session = new QuerySession(getShard(shard), member)) {
-            session.run(connection -> session.await(connection.call(request, Response.Accepted.class)));
+            return session.run(connection -> session.await(connection.call(request, responseType)));
         }
     }
 

@@ -1,10 +1,12 @@
 package org.balvane.auditlog.client;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.ReleaseStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,10 @@ public record ShardStatus(
         int toleratedFailures,
         List<Node> nodes,
         List<NodeStatus.TermEnd> endedTerms) {
+
+    public int getMemberCount() {
+        return nodes.size();
+    }
 
     /** Returns how many terms from {@code startTerm} on have ended, except those whose leader also leads the next term. */
     public long countLeaderChangesSince(long startTerm) {
@@ -65,6 +71,7 @@ public record ShardStatus(
      * @param lagBlocks how far the node's checkpoint is below the newest; null if it has none or is down
      * @param fetchingHistory whether the node lacks history that another node holds, or may hold
      * @param error why the node is {@link State#DOWN}, cannot vote or lacks history, or null
+     * @param releaseStatus null if the node did not report it
      */
     public record Node(
             int member,
@@ -78,5 +85,11 @@ public record ShardStatus(
             @Nullable Long lagBlocks,
             @Nullable Long lagEntries,
             boolean fetchingHistory,
-            @Nullable String error) {}
+            @Nullable String error,
+            @JsonIgnore @Nullable ReleaseStatus releaseStatus) {
+        /** Returns the name of the node's release, or null. */
+        public @Nullable String getRelease() {
+            return releaseStatus == null ? null : releaseStatus.release();
+        }
+    }
 }

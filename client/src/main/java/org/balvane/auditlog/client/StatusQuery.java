@@ -21,6 +21,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.HistoryCoverage;
 import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.ReleaseStatus;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,6 @@ final class StatusQuery {
     /** Once a quorum has answered, a paused or cut-off node delays the result by no more than this. */
     private static final long STRAGGLER_TIMEOUT_MILLIS = 1_500;
 
-    /** The node may lack any block, and may hold any. */
-    private static final Response.HistoryStatus UNKNOWN_HISTORY =
-            new Response.HistoryStatus(List.of(new Response.HistoryStatus.Gap(1, Long.MAX_VALUE, true)), 0);
-
     private final ShardContext shard;
     private final Configuration configuration;
     private final CompletableFuture<ShardStatus> result;
@@ -44,8 +41,12 @@ final class StatusQuery {
     private final Map<Integer, String> errors = new HashMap<>();
     private boolean isFinished;
     private final Map<Integer, Response.HistoryStatus> histories = new HashMap<>();
+    private final Map<Integer, @Nullable ReleaseStatus> releases = new HashMap<>();
 
-    private record Answer(NodeStatus status, Response.HistoryStatus history) {}
+    private record Answer(
+            NodeStatus status,
+            Response.HistoryStatus history,
+            @Nullable ReleaseStatus release) {}
 
     private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
         this.shard = shard;
@@ -65,7 +66,7 @@ final class StatusQuery {
                     shard.connect(member)
                             .thenCompose(
                                     connection -> requestAnswer(connection).whenComplete((_, _) -> connection.close())),
-                    answer -> recordAnswer(member, answer.status(), answer.history()),
+                    answer -> recordAnswer(member, answer),
                     error -> recordError(member, error));
         }
     }
@@ -75,18 +76,21 @@ final class StatusQuery {
                 .call(new Request.GetStatus(), NodeStatus.class)
                 .thenCompose(status -> connection
                         .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
-                        // An older release closes the connection, which looks like any other failure.
-                        .exceptionally(_ -> UNKNOWN_HISTORY)
-                        .thenApply(history -> new Answer(status, history)));
+                        .thenCompose(history -> connection
+                                .call(new Request.GetRelease(), ReleaseStatus.class)
+                                // A node that does not name its release votes all the same.
+                                .handle((release, _) -> new Answer(status, history, release))));
     }
 
-    private void recordAnswer(int member, NodeStatus status, Response.HistoryStatus history) {
+    private void recordAnswer(int member, Answer answer) {
+        NodeStatus status = answer.status();
         if (status.standings().size() != shard.getMemberCount() || status.leader() >= shard.getMemberCount()) {
             recordError(member, new VerificationException("the status does not describe this cluster's members"));
             return;
         }
         answers.put(member, status);
-        histories.put(member, history);
+        histories.put(member, answer.history());
+        releases.put(member, answer.release());
         if (answers.size() == configuration.getQuorum()) {
             shard.schedule(STRAGGLER_TIMEOUT_MILLIS, this::finish);
         }
@@ -164,9 +168,6 @@ final class StatusQuery {
     }
 
     private @Nullable String findHistoryProblem(int member, HistoryCoverage coverage) {
-        if (UNKNOWN_HISTORY.equals(histories.get(member))) {
-            return "it counts as failed, since it did not report its history; an earlier release cannot";
-        }
         long fetchableHeight = findMissingHeight(member, coverage, HistoryCoverage.State.FETCHABLE);
         if (fetchableHeight > 0) {
             return "it counts as failed until it has fetched its history up to height " + fetchableHeight;
@@ -258,7 +259,8 @@ final class StatusQuery {
                 own != null && isFetchingHistory(member, coverage),
                 own != null
                         ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member, coverage))
-                        : errors.getOrDefault(member, "no answer in time"));
+                        : errors.getOrDefault(member, "no answer in time"),
+                releases.get(member));
     }
 
     private static ShardStatus.State getState(@Nullable NodeStatus status, boolean isLeader) {

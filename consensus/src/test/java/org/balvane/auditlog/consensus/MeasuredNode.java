@@ -15,6 +15,7 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.ledger.TestChain;
 
 /** The measuring parts of member 0, with peers whose figures a test sets. */
@@ -47,7 +48,10 @@ public final class MeasuredNode {
         TestCluster cluster = new TestCluster(memberCount, 1);
         chain = new TestChain(cluster, 0);
         context = new Context(
-                new ReplicaConfig(cluster.chain, 0, 0, List.of(), BOOT_ID, Tuning.DEFAULT), host, host, host);
+                new ReplicaConfig(cluster.chain, 0, 0, List.of(), BOOT_ID, Tuning.DEFAULT, () -> UpgradeConsent.NONE),
+                host,
+                host,
+                host);
         tree = new BlockTree(context, chain.getState(), null);
         progress = new ProgressTracker(memberCount, 0, context::getTimeMillis);
         estimator = new NetworkEstimator(memberCount, context.getQuorum(), BOOT_ID);

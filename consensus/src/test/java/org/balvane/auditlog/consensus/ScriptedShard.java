@@ -32,6 +32,7 @@ import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.TermVote;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.ledger.LeaderRing;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.ledger.TestReports;
@@ -80,7 +81,14 @@ public final class ScriptedShard {
         self = findCandidate(ownTerm);
         peers = MemberSet.ofAll(memberCount).without(self);
         replica = new Replica(
-                new ReplicaConfig(cluster.chain, 0, self, List.of(cluster.signingKeys.get(self)), BOOT_ID, tuning),
+                new ReplicaConfig(
+                        cluster.chain,
+                        0,
+                        self,
+                        List.of(cluster.signingKeys.get(self)),
+                        BOOT_ID,
+                        tuning,
+                        () -> UpgradeConsent.NONE),
                 host,
                 host,
                 host,

@@ -56,6 +56,10 @@ public final class TaggedCodec<T extends Encodable> {
         return encoder -> encoder.writeU8(tag).write(value);
     }
 
+    public boolean isRegistered(int tag) {
+        return variantsByTag.get(tag) != null;
+    }
+
     /** Returns the type of an encoded value, or throws if {@code tag} is unknown or {@code length} exceeds its limit. */
     public Class<? extends T> checkType(int tag, int length) {
         Variant<T> variant = getVariant(tag);

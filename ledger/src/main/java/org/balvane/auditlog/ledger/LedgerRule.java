@@ -1,7 +1,7 @@
 package org.balvane.auditlog.ledger;
 
 /**
- * The rules that ledger version 1 lacks. Stored logs are replayed with them, so a released rule never changes: add a
+ * The rules, messages and stored formats that ledger version 1 lacks. Stored logs are replayed with them, so a released rule never changes: add a
  * constant with the next version, and raise {@code LedgerVersion.NEWEST}.
  */
 public enum LedgerRule {

@@ -132,6 +132,11 @@ public final class LedgerState {
         return Section.encodeAll(contents.toSections());
     }
 
+    /** Returns whether {@link #getVersion} has {@code rule}. A node sends and stores what a rule introduces only once its checkpointed state has it. */
+    public boolean isActive(LedgerRule rule) {
+        return rule.isActiveIn(getVersion());
+    }
+
     /** Returns whether this block or an ancestor activated the successor of this block's epoch. */
     public boolean isEpochClosed() {
         return header.epoch() < getConfigurations().getEpoch();
@@ -150,7 +155,7 @@ public final class LedgerState {
     /** Returns the end of the producer's sequence, with {@code nonce} if the ledger version allows one. */
     public ProducerState getSessionStart(ProducerId producer, long nonce) {
         ProducerState end = getProducerState(producer);
-        return LedgerRule.SESSION_NONCES.isActiveIn(getVersion()) ? end.withSessionNonce(nonce) : end;
+        return isActive(LedgerRule.SESSION_NONCES) ? end.withSessionNonce(nonce) : end;
     }
 
     /** Returns the part of {@code bundle} that continues its producer's sequence, or null for a duplicate, a gap or a conflict. */

@@ -13,34 +13,26 @@ import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the members' offers to activate one ledger version in one epoch. An offer without a signature announces that
- * its sender's release implements the version. An offer with the sender's signature is also its vote. Not thread-safe.
+ * Collects the members' offers to activate one ledger version in one epoch. An offer announces that its sender runs a release with the version, and
+ * that its operator consents. With the sender's signature it is also a vote.
+ *
+ * <p>Activation stops the nodes of older releases. If time could replace a member's consent, f liars and q - f honest members could exclude the other
+ * honest ones, and then halt the shard. So a member votes only once each voter consents or is waived by its operator. Not thread-safe.
  */
 public final class UpgradeTally {
-    /** Activation stops the nodes of older releases, so a quorum waits this long for the other members. */
-    static final int GRACE_WINDOW_COUNT = MemberReputation.DAY_WINDOW_COUNT;
+    /** Offers are repeated in every window. An older one may come from a node that has since rolled back or withdrawn its consent. */
+    static final int OFFER_LIFETIME_WINDOW_COUNT = 2;
 
     private final Committee committee;
     private final LedgerUpgrade announcement;
     private final Bytes message;
     private final Map<Integer, Signature> votes = new HashMap<>();
-    private MemberSet announcers = MemberSet.EMPTY;
-    private long graceEndWindow = Long.MAX_VALUE;
+    private final Map<Integer, Long> offerWindowsByMember = new HashMap<>();
 
     public UpgradeTally(Committee committee, int version) {
         this.committee = committee;
         this.announcement = new LedgerUpgrade(committee.getEpoch(), version, MemberSignatures.EMPTY);
         this.message = announcement.getSignedMessage(committee.origin());
-    }
-
-    /** Returns the window from which this node signs without the other members, or {@link Long#MAX_VALUE} until a quorum has announced. */
-    public long getGraceEndWindow() {
-        return graceEndWindow;
-    }
-
-    /** Continues a grace period that began before a restart or in an earlier epoch. */
-    public void resumeGracePeriod(long endWindow) {
-        graceEndWindow = Math.min(graceEndWindow, endWindow);
     }
 
     public boolean isFor(int epoch, int version) {
@@ -49,27 +41,28 @@ public final class UpgradeTally {
 
     /** Counts the {@code offer} that {@code sender} made while {@code window} was open, unless it is for another epoch or version. */
     public void addOffer(int sender, LedgerUpgrade offer, long window) throws VerificationException {
-        if (!isFor(offer.epoch(), offer.version()) || votes.containsKey(sender)) {
+        if (!isFor(offer.epoch(), offer.version())) {
             return;
         }
         Signature vote = offer.signatures().toMap().get(sender);
-        if (vote != null) {
+        if (vote != null && !votes.containsKey(sender)) {
             if (!committee.isSignedBy(sender, message, vote)) {
                 throw new VerificationException("the vote of member " + sender + " for ledger version "
                         + offer.version() + " has an invalid signature");
             }
             votes.put(sender, vote);
         }
-        addAnnouncer(sender, window);
+        offerWindowsByMember.put(sender, window);
     }
 
-    /** Returns and counts the offer of member {@code self}. Over f votes show that an honest member has waited already. */
-    public LedgerUpgrade createOffer(int self, Signer signer, long window) {
-        addAnnouncer(self, window);
-        if (announcers.size() < committee.getMemberCount()
-                && window < graceEndWindow
-                && votes.size() <= committee.getFaultLimit()) {
-            return announcement;
+    /** Returns and counts the offer of member {@code self}, which does not wait for {@code waivedMembers}. */
+    public LedgerUpgrade createOffer(int self, Signer signer, MemberSet waivedMembers, long window) {
+        for (int member :
+                committee.configuration().getVoters().subtract(waivedMembers).without(self)) {
+            Long offerWindow = offerWindowsByMember.get(member);
+            if (offerWindow == null || window - offerWindow > OFFER_LIFETIME_WINDOW_COUNT) {
+                return announcement;
+            }
         }
         Signature vote = votes.computeIfAbsent(self, _ -> signer.sign(message));
         return announcement.withSignatures(MemberSignatures.of(Map.of(self, vote)));
@@ -78,12 +71,5 @@ public final class UpgradeTally {
     /** Returns the record for the log, or null without a quorum of votes. */
     public @Nullable LedgerUpgrade findCertifiedUpgrade() {
         return votes.size() < committee.getQuorum() ? null : announcement.withSignatures(MemberSignatures.of(votes));
-    }
-
-    private void addAnnouncer(int member, long window) {
-        announcers = announcers.with(member);
-        if (announcers.size() >= committee.getQuorum()) {
-            graceEndWindow = Math.min(graceEndWindow, window + GRACE_WINDOW_COUNT);
-        }
     }
 }

@@ -114,22 +114,37 @@ final class LedgerVersionTest {
     }
 
     @Test
-    void absentMemberDelaysVotesByTheGracePeriodAfterAQuorumAnnounced() throws VerificationException {
-        long quorumWindow = 1_000_000;
+    void neitherTimeNorTheVotesOfOthersReplaceAMembersConsent() throws VerificationException {
         tally.addOffer(1, ANNOUNCEMENT, 0);
+        tally.addOffer(2, ANNOUNCEMENT, 0);
         assertThat(createOwnOffer(0)).isEqualTo(ANNOUNCEMENT);
-        tally.addOffer(2, ANNOUNCEMENT, quorumWindow);
-        assertThat(createOwnOffer(quorumWindow + UpgradeTally.GRACE_WINDOW_COUNT - 1))
+
+        tally.addOffer(1, createVote(1), 1_000_000);
+        tally.addOffer(2, createVote(2), 1_000_000);
+
+        assertThat(createOwnOffer(1_000_000)).isEqualTo(ANNOUNCEMENT);
+        assertThat(tally.findCertifiedUpgrade()).isNull();
+    }
+
+    @Test
+    void memberVotesWithoutTheMembersThatItWaives() throws VerificationException {
+        tally.addOffer(1, ANNOUNCEMENT, 0);
+        tally.addOffer(2, ANNOUNCEMENT, 0);
+
+        assertThat(tally.createOffer(0, cluster.signingKeys.getFirst(), MemberSet.of(2), 0))
                 .isEqualTo(ANNOUNCEMENT);
-        assertThat(createOwnOffer(quorumWindow + UpgradeTally.GRACE_WINDOW_COUNT))
+        assertThat(tally.createOffer(0, cluster.signingKeys.getFirst(), MemberSet.of(3), 0))
                 .isEqualTo(createVote(0));
     }
 
     @Test
-    void restartedMemberJoinsTheVotesOfMoreThanFMembers() throws VerificationException {
-        tally.addOffer(1, createVote(1), 0);
-        tally.addOffer(2, createVote(2), 0);
-        assertThat(createOwnOffer(0)).isEqualTo(createVote(0));
+    void consentOfAMemberThatHasRolledBackLapses() throws VerificationException {
+        long window = UpgradeTally.OFFER_LIFETIME_WINDOW_COUNT + 1;
+        tally.addOffer(3, ANNOUNCEMENT, 0);
+        tally.addOffer(1, ANNOUNCEMENT, window);
+        tally.addOffer(2, ANNOUNCEMENT, window);
+
+        assertThat(createOwnOffer(window)).isEqualTo(ANNOUNCEMENT);
     }
 
     @Test
@@ -140,7 +155,7 @@ final class LedgerVersionTest {
     }
 
     private LedgerUpgrade createOwnOffer(long window) {
-        return tally.createOffer(0, cluster.signingKeys.getFirst(), window);
+        return tally.createOffer(0, cluster.signingKeys.getFirst(), MemberSet.EMPTY, window);
     }
 
     private LedgerUpgrade createVote(int member) {

@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.format.curve.PrecomputingVerifier;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.history.DiskReplicaStore;
@@ -32,6 +33,7 @@ import org.balvane.auditlog.node.service.ClientService;
 import org.balvane.auditlog.node.service.ReplicaAdapter;
 import org.balvane.auditlog.node.service.ReplicaHealth;
 import org.balvane.auditlog.node.service.ServiceHost;
+import org.balvane.auditlog.node.service.UpgradeConsentFile;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
@@ -55,6 +57,7 @@ final class ReplicaSession implements AutoCloseable {
     private final ReplicaHealth health;
     private final ClientService service;
     private final HistoryService history;
+    private final UpgradeConsentFile consentFile;
     private int leader = -1;
 
     /** Runs on the event loop. */
@@ -64,6 +67,7 @@ final class ReplicaSession implements AutoCloseable {
         this.host = host;
         this.store = store;
         NodeSettings settings = context.files().getSettings();
+        consentFile = new UpgradeConsentFile(context.files().getDataDirectory());
         ReplicaConfig config = new ReplicaConfig(
                 ConfigurationChain.fromGenesis(
                         context.endpoint().getConfigurations().getConfiguration(0), PrecomputingVerifier.create()),
@@ -71,7 +75,8 @@ final class ReplicaSession implements AutoCloseable {
                 settings.member(),
                 context.files().getSigningKeys().getSigners(),
                 new SecureRandom().nextLong(),
-                settings.tuning());
+                settings.tuning(),
+                consentFile::getConsent);
         DiskReplicaStore disk =
                 new DiskReplicaStore(store, host, context.threads().getBlockingExecutor());
         StoredState stored = disk.takeStoredState();
@@ -91,6 +96,7 @@ final class ReplicaSession implements AutoCloseable {
                         context.threads().getComputeExecutor(),
                         context.threads().getBlockingExecutor(),
                         context.endpoint()::getConfigurations,
+                        consentFile,
                         context.metrics()::recordRefusal));
         history = new HistoryService(
                 store,
@@ -142,6 +148,10 @@ final class ReplicaSession implements AutoCloseable {
 
     ReplicaHealth getHealth() {
         return health;
+    }
+
+    UpgradeConsent getUpgradeConsent() {
+        return consentFile.getConsent();
     }
 
     long countMissingBlocks() {

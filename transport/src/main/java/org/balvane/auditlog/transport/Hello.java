@@ -16,7 +16,7 @@ import org.balvane.auditlog.format.Origin;
 record Hello(Origin origin, Purpose purpose, long bootId, int epoch) implements Encodable {
     private static final int CLIENT_VERSION = 1;
 
-    /** Raise it with every incompatible change to the messages between nodes. */
+    /** Frozen, like this encoding, so that adjacent releases connect. The ledger version selects the messages between nodes. */
     private static final int NODE_VERSION = 3;
 
     static Hello readFrom(Decoder decoder) {
@@ -29,7 +29,7 @@ record Hello(Origin origin, Purpose purpose, long bootId, int epoch) implements 
                 version == NODE_VERSION ? decoder.readU32() : 0);
         if (version != hello.getVersion()) {
             throw new FormatException("transport protocol version is " + version + "; expected " + hello.getVersion()
-                    + " on a " + hello.purpose() + " connection. Run the same release on both sides");
+                    + " on a " + hello.purpose() + " connection. The peer's release is too old");
         }
         return hello;
     }

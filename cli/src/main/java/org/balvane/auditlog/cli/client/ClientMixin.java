@@ -7,6 +7,7 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -30,6 +31,18 @@ public final class ClientMixin {
     public AuditLogClient openClient(ClientOptions defaults) throws IOException {
         ClientOptions options = defaults.withTimeout(getTimeout(defaults.timeout()));
         return AuditLogClient.open(ClientConfig.read(configFile), options);
+    }
+
+    /** Returns the member whose operator certificate {@code --client} names. */
+    public int readOperatorMember() throws IOException {
+        return getOperatorMember(ClientConfig.read(configFile), configFile);
+    }
+
+    public static int getOperatorMember(ClientConfig config, Path configFile) {
+        if (!(config.getIdentity() instanceof Identity.Operator operator)) {
+            throw new FormatException(configFile + " holds no operator certificate; use the member's operator.toml");
+        }
+        return operator.member();
     }
 
     public Duration getTimeout(Duration defaultTimeout) {

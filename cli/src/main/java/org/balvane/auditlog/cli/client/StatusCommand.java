@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "status", description = "Shows each shard's leader, size and nodes, and why recent terms ended.")
 public final class StatusCommand implements Callable<Integer> {
-    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+    public static final ClientOptions CLIENT_OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
 
     record Report(List<ShardStatus> shards) {}
 
@@ -38,11 +38,8 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<ShardStatus> shards;
-        try (AuditLogClient client = clientOptions.openClient(ClientOptions.DEFAULT.withTimeout(DEFAULT_TIMEOUT))) {
-            List<CompletableFuture<ShardStatus>> queries = IntStream.range(0, client.getShardCount())
-                    .mapToObj(client::fetchStatus)
-                    .toList();
-            shards = queries.stream().map(CompletableFuture::join).toList();
+        try (AuditLogClient client = clientOptions.openClient(CLIENT_OPTIONS)) {
+            shards = fetchShards(client);
         }
         PrintWriter output = command.commandLine().getOut();
         output.print(
@@ -50,11 +47,22 @@ public final class StatusCommand implements Callable<Integer> {
                         ? Json.format(new Report(shards))
                         : shards.stream().map(StatusText::format).collect(Collectors.joining("\n")));
         output.flush();
+        requireAnswer(shards);
+        return ExitCode.SUCCESS;
+    }
+
+    public static List<ShardStatus> fetchShards(AuditLogClient client) {
+        List<CompletableFuture<ShardStatus>> queries = IntStream.range(0, client.getShardCount())
+                .mapToObj(client::fetchStatus)
+                .toList();
+        return queries.stream().map(CompletableFuture::join).toList();
+    }
+
+    public static void requireAnswer(List<ShardStatus> shards) {
         if (shards.stream()
                 .flatMap(shard -> shard.nodes().stream())
                 .allMatch(node -> node.state() == ShardStatus.State.DOWN)) {
             throw new CommandException(ExitCode.UNAVAILABLE, "no node answered");
         }
-        return ExitCode.SUCCESS;
     }
 }

@@ -17,8 +17,9 @@ final class StatusText {
                 .mapToInt(node -> node.name().length())
                 .max()
                 .orElseThrow();
-        String row = "  %6s  %-" + Math.max(4, nameWidth) + "s  %-11s  %5s  %-8s  %10s  %s%n";
-        text.append(String.format(row, "member", "name", "state", "score", "eligible", "lag blocks", "reason"));
+        String row = "  %6s  %-" + Math.max(4, nameWidth) + "s  %-11s  %5s  %-8s  %10s  %-14s  %s%n";
+        text.append(
+                String.format(row, "member", "name", "state", "score", "eligible", "lag blocks", "release", "reason"));
         for (ShardStatus.Node node : shard.nodes()) {
             text.append(String.format(
                     row,
@@ -28,6 +29,7 @@ final class StatusText {
                     node.score(),
                     node.banned() ? "banned" : node.eligible() ? "yes" : "no",
                     Objects.toString(node.lagBlocks(), "-"),
+                    Objects.toString(node.getRelease(), "-"),
                     node.reason() + (node.error() == null ? "" : " [" + node.error() + "]")));
         }
         List<NodeStatus.TermEnd> terms = shard.endedTerms();

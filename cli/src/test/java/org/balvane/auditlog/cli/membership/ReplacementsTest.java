@@ -42,6 +42,7 @@ final class ReplacementsTest {
                         0L,
                         0L,
                         fetchingMembers.contains(member),
+                        null,
                         null))
                 .toList();
         return new ShardStatus(0, 0, 1, 0, 0, 0, true, 3, 0, nodes, List.of());

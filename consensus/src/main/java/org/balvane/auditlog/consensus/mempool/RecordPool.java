@@ -79,7 +79,7 @@ public final class RecordPool {
         this.tree = tree;
         this.votes = votes;
         this.timers = timers;
-        this.upgradeVoter = new UpgradeVoter(context, tree, votes);
+        this.upgradeVoter = new UpgradeVoter(context, tree);
     }
 
     /** Verifies a record from {@code sender}, which may be this node. Returns whether it was new and valid. */

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param earlyTip the highest block that this node may have prepared early, in any term; null once a stored block has reached it
  * @param earlyHeaders the headers of the blocks that this node prepared early and had not stored, kept as possible evidence
  * @param epochEnds the checkpoints that closed the latest epochs; the store need not have synced them
- * @param upgradeGrace null until a quorum has announced a ledger upgrade
  */
 public record VoteState(
         int epoch,
@@ -35,26 +34,18 @@ public record VoteState(
         @Nullable BlockId earlyTip,
         List<SignedHeader> earlyHeaders,
         List<Evidence> evidence,
-        List<CertifiedHeader> epochEnds,
-        @Nullable UpgradeGrace upgradeGrace)
+        List<CertifiedHeader> epochEnds)
         implements Encodable {
-    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of(), List.of(), null);
+    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of(), List.of());
 
-    /** Version 1 has no {@code earlyTip}, and version 2 always has one. Version 4 adds {@code earlyHeaders}, and version 5 {@code upgradeGrace}. */
+    /** Version 1 has no {@code earlyTip}, and version 2 always has one. Version 4 adds {@code earlyHeaders}, and version 5 an optional trailer, which is no longer used. */
     private static final int VERSION = 5;
 
     /** This many blocks take about as long as a header needs to reach the header file. */
     static final int MAX_EARLY_HEADER_COUNT = 32;
 
     private static final int MAX_EPOCH_END_COUNT = 2;
-
-    /** From {@code endWindow} on, the node signs {@code ledgerVersion} without waiting for the remaining members. */
-    public record UpgradeGrace(int ledgerVersion, long endWindow) implements Encodable {
-        @Override
-        public void writeTo(Encoder encoder) {
-            encoder.writeU32(ledgerVersion).writeI64(endWindow);
-        }
-    }
+    private static final int TRAILER_LENGTH = 12;
 
     public static VoteState decode(Bytes encoded) {
         return encoded.length() == 0 ? INITIAL : Decoder.decode(encoded, VoteState::readFrom);
@@ -62,7 +53,7 @@ public record VoteState(
 
     private static VoteState readFrom(Decoder decoder) {
         int version = FormatException.checkRange("vote state version", decoder.readU8(), 1, VERSION);
-        return new VoteState(
+        VoteState state = new VoteState(
                 decoder.readU32(),
                 decoder.readU64(),
                 decoder.readNullable(TermProof.CODEC::readFrom),
@@ -76,29 +67,27 @@ public record VoteState(
                         ? List.of()
                         : decoder.readList("early header", MAX_EARLY_HEADER_COUNT, SignedHeader::readFrom),
                 decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
-                decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom),
-                version < 5 ? null : decoder.readNullable(input -> new UpgradeGrace(input.readU32(), input.readU64())));
+                decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom));
+        if (version >= 5) {
+            decoder.readNullable(input -> input.readRaw(TRAILER_LENGTH));
+        }
+        return state;
     }
 
     VoteState withProof(TermProof newProof) {
-        return new VoteState(
-                epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds, upgradeGrace);
+        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds);
     }
 
     public VoteState withLock(@Nullable PrepareCertificate newLock) {
-        return new VoteState(epoch, term, proof, newLock, earlyTip, earlyHeaders, evidence, epochEnds, upgradeGrace);
+        return new VoteState(epoch, term, proof, newLock, earlyTip, earlyHeaders, evidence, epochEnds);
     }
 
     VoteState withEarlyTip(@Nullable BlockId newTip, List<SignedHeader> newHeaders) {
-        return new VoteState(epoch, term, proof, lock, newTip, newHeaders, evidence, epochEnds, upgradeGrace);
-    }
-
-    public VoteState withUpgradeGrace(UpgradeGrace newGrace) {
-        return new VoteState(epoch, term, proof, lock, earlyTip, earlyHeaders, evidence, epochEnds, newGrace);
+        return new VoteState(epoch, term, proof, lock, newTip, newHeaders, evidence, epochEnds);
     }
 
     VoteState withEvidence(List<Evidence> newEvidence) {
-        return new VoteState(epoch, term, proof, lock, earlyTip, earlyHeaders, newEvidence, epochEnds, upgradeGrace);
+        return new VoteState(epoch, term, proof, lock, earlyTip, earlyHeaders, newEvidence, epochEnds);
     }
 
     /** Returns the state in {@code newEpoch}, which {@code checkpoint} either opens or belongs to. */
@@ -117,8 +106,7 @@ public record VoteState(
                 earlyTip,
                 earlyHeaders,
                 evidence,
-                isEpochEnd ? ends : List.of(),
-                upgradeGrace);
+                isEpochEnd ? ends : List.of());
     }
 
     @Override
@@ -132,6 +120,6 @@ public record VoteState(
                 .writeList(earlyHeaders)
                 .writeList(evidence)
                 .writeList(epochEnds)
-                .writeNullable(upgradeGrace);
+                .writeNullable(null);
     }
 }

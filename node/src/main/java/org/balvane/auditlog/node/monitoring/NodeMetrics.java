@@ -18,6 +18,9 @@ import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.LedgerVersion;
+import org.balvane.auditlog.format.Release;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Standing;
 import org.balvane.auditlog.transport.Counters;
@@ -58,6 +61,11 @@ public final class NodeMetrics {
                     .callback(callback -> callback.call((double) transportCounters.get(counter)))
                     .register(registry);
         }
+        getGauge("release", "1, with the node's release as a label", "release")
+                .labelValues(Release.NAME)
+                .set(1);
+        getGauge("newest_ledger_version", "The newest ledger version that the release implements")
+                .set(LedgerVersion.NEWEST);
         replicaFailures.initLabelValues("storage");
         replicaFailures.initLabelValues("internal");
     }
@@ -111,6 +119,11 @@ public final class NodeMetrics {
                 .set((double) tlsExpiry.getEpochSecond());
         getGauge("checkpoint_age_seconds", "Time since the last certified checkpoint, or since the start")
                 .set((System.nanoTime() - checkpointNanos) / NANOS_PER_SECOND);
+    }
+
+    public void updateUpgradeConsent(UpgradeConsent consent) {
+        getGauge("consented_ledger_version", "The ledger version to which the operator consents, or 0")
+                .set(consent.version());
     }
 
     public void updateVotingPeerCount(int peerCount) {

@@ -25,6 +25,8 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.Release;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.node.service.ReceiptTracker.LoggedBundle;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
@@ -49,6 +51,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final ServiceHost host;
     private final FreshnessGate gate;
     private final RevocationService revocations;
+    private final UpgradeService upgrades;
     private final PageServer pages;
     private final WorkQueue proofs;
     private final RecordAdmission records;
@@ -61,6 +64,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
         this.context = new ServiceContext(replica, history, host);
         this.host = host;
         this.revocations = new RevocationService(context);
+        this.upgrades = new UpgradeService(replica, host);
         this.gate = new FreshnessGate(context);
         this.pages = new PageServer(history, host, replica::isCongested);
         this.proofs = new WorkQueue(host.loop(), host.blockingExecutor(), 1);
@@ -156,12 +160,20 @@ public final class ClientService implements Acceptor, AutoCloseable {
 
     /** A malformed frame throws {@link FormatException}, on which the transport closes the connection with the cause. */
     private void handleFrame(ClientSession session, Bytes frame) {
-        Envelope<Request> envelope = Envelope.decode(frame, Request.CODEC);
+        Envelope.Header header = Envelope.decodeHeader(frame);
         session.beginRequest();
         try {
-            handleRequest(session, envelope.requestId(), envelope.message());
+            if (!Request.CODEC.isRegistered(header.tag())) {
+                throw new RefusalException(
+                        RefusalReason.UNSUPPORTED,
+                        "the node runs release " + Release.NAME + ", which does not know request " + header.tag());
+            }
+            handleRequest(
+                    session,
+                    header.requestId(),
+                    Envelope.decode(frame, Request.CODEC).message());
         } catch (RefusalException e) {
-            session.respond(envelope.requestId(), e.toRefusal());
+            session.respond(header.requestId(), e.toRefusal());
         }
         session.updateFlowControl();
     }
@@ -272,6 +284,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.SubmitRevocation(ClientRevocation revocation) ->
                 revocations.submitRevocation(session, requestId, revocation);
+            case Request.GetRelease _ -> session.respond(requestId, upgrades.getReleaseStatus());
+            case Request.SetUpgradeConsent(UpgradeConsent consent) -> upgrades.setConsent(session, requestId, consent);
             case Request.HandOver _ -> handOver(session, requestId);
             case Request.SubmitConfiguration(Bytes encoded) -> records.submitConfiguration(session, requestId, encoded);
             case Request.SubmitEvidence(Evidence evidence) -> records.submitEvidence(session, requestId, evidence);
@@ -304,12 +318,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     }
 
     private void handOver(ClientSession session, long requestId) {
-        if (!session.getPeer().equals(new Identity.Operator(host.member()))) {
-            throw new RefusalException(
-                    RefusalReason.FORBIDDEN,
-                    "only an operator of member " + host.member() + " may request its handover; the caller is "
-                            + session.getPeer());
-        }
+        session.requireOwnOperator("request its handover");
         if (!context.replica().requestHandover()) {
             throw new RefusalException(
                     RefusalReason.NOT_LEADER,

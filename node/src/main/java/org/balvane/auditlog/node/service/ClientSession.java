@@ -9,6 +9,7 @@ import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.api.Envelope;
+import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.AdminKeyExtension;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -54,6 +55,15 @@ final class ClientSession {
 
     Identity getPeer() {
         return connection.getPeer();
+    }
+
+    /** Refuses {@code action} unless the peer is an operator of the node's own member. */
+    void requireOwnOperator(String action) {
+        if (!getPeer().equals(new Identity.Operator(host.member()))) {
+            throw new RefusalException(
+                    RefusalReason.FORBIDDEN,
+                    "only an operator of member " + host.member() + " may " + action + "; the caller is " + getPeer());
+        }
     }
 
     boolean isOpen() {

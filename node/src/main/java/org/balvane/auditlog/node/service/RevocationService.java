@@ -50,6 +50,7 @@ final class RevocationService {
         if (request instanceof Request.WatchConfigurations
                 || request instanceof Request.GetStatus
                 || request instanceof Request.GetHistoryStatus
+                || request instanceof Request.GetRelease
                 || request instanceof Request.GetProducerState
                 || request instanceof Request.GetSessionStart
                 || request instanceof Request.SubmitRevocation) {

@@ -22,4 +22,5 @@ public record ServiceHost(
         Executor computeExecutor,
         Executor blockingExecutor,
         Supplier<ConfigurationChain> configurations,
+        UpgradeConsentFile consentFile,
         Consumer<RefusalReason> onRefusal) {}

@@ -15,15 +15,20 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Release;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.transport.Connection;
@@ -57,6 +62,7 @@ final class ClientServiceTest implements ConnectionHandler {
     private final BlockingQueue<Runnable> computeTasks = new LinkedBlockingQueue<>();
     private final AtomicInteger blockingTaskCount = new AtomicInteger();
     private final BlockingQueue<Envelope<Response>> responses = new LinkedBlockingQueue<>();
+    private Path dataDirectory;
     private LogStore store;
     private ClientService service;
     private Connection connection;
@@ -65,6 +71,7 @@ final class ClientServiceTest implements ConnectionHandler {
     @BeforeEach
     void connectToService(@TempDir Path directory) throws Exception {
         chain.appendEntries(256, ENTRY_BYTES);
+        dataDirectory = directory;
         store = StoredChain.createStore(directory, chain);
         service = new ClientService(
                 replica,
@@ -78,6 +85,7 @@ final class ClientServiceTest implements ConnectionHandler {
                             task.run();
                         },
                         () -> network.chain,
+                        new UpgradeConsentFile(directory),
                         _ -> {}));
         Identity.Node node = new Identity.Node(0, 0);
         Endpoint server = network.createEndpoint(network.authorities.getFirst().issueNode(0));
@@ -252,6 +260,51 @@ final class ClientServiceTest implements ConnectionHandler {
 
     private Bundle signBundle(ProducerState start, Signer key) {
         return Bundle.sign(chain.getOrigin(), PRODUCER, start, chain.createEntries(2, 10), key);
+    }
+
+    @Test
+    void unknownRequestIsRefusedAndTheConnectionStaysOpen() throws Exception {
+        Bytes frame = new Encoder()
+                .writeU8(Envelope.VERSION)
+                .writeI64(77)
+                .writeU8(255)
+                .writeString("a later release's field")
+                .toBytes();
+        network.runOnLoop(() -> connection.send(frame));
+
+        assertThat(takeEarlierResponses())
+                .containsExactly(new Envelope<>(
+                        77,
+                        new Response.Refusal(
+                                RefusalReason.UNSUPPORTED,
+                                "the node runs release " + Release.NAME + ", which does not know request 255")));
+    }
+
+    @Test
+    void onlyTheOwnOperatorConsentsAndOnlyToAnImplementedVersion() throws Exception {
+        UpgradeConsent consent = new UpgradeConsent(LedgerVersion.NEWEST, MemberSet.of(2));
+        assertThat(requestConsent(consent)).hasFieldOrPropertyWithValue("reason", RefusalReason.FORBIDDEN);
+        connectAsOperator(1);
+        assertThat(requestConsent(consent)).hasFieldOrPropertyWithValue("reason", RefusalReason.FORBIDDEN);
+        connectAsOperator(0);
+        assertThat(requestConsent(new UpgradeConsent(LedgerVersion.NEWEST + 1, MemberSet.EMPTY)))
+                .hasFieldOrPropertyWithValue("reason", RefusalReason.INVALID);
+        assertThat(new UpgradeConsentFile(dataDirectory).getConsent()).isEqualTo(UpgradeConsent.NONE);
+
+        assertThat(requestConsent(consent)).isEqualTo(new Response.Accepted());
+
+        assertThat(new UpgradeConsentFile(dataDirectory).getConsent()).isEqualTo(consent);
+    }
+
+    private void connectAsOperator(int member) throws Exception {
+        connection = network.createEndpoint(network.authorities.get(member).issueOperator())
+                .connect(0, 0, this)
+                .get();
+    }
+
+    private Response requestConsent(UpgradeConsent consent) throws Exception {
+        sendRequest(new Request.SetUpgradeConsent(consent));
+        return TestNetwork.takeNext(responses).message();
     }
 
     private long sendAppend(Bundle bundle) throws Exception {

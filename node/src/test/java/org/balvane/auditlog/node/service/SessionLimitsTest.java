@@ -2,6 +2,7 @@ package org.balvane.auditlog.node.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -26,6 +27,7 @@ import org.balvane.auditlog.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The limits that the sessions of several members share. */
 final class SessionLimitsTest implements ConnectionHandler {
@@ -36,9 +38,15 @@ final class SessionLimitsTest implements ConnectionHandler {
     private volatile ConfigurationChain chain = network.chain;
 
     @BeforeEach
-    void startServer() throws Exception {
-        ServiceHost host =
-                new ServiceHost(0, network.getEventLoop(), Runnable::run, Runnable::run, () -> chain, _ -> {});
+    void startServer(@TempDir Path directory) throws Exception {
+        ServiceHost host = new ServiceHost(
+                0,
+                network.getEventLoop(),
+                Runnable::run,
+                Runnable::run,
+                () -> chain,
+                new UpgradeConsentFile(directory),
+                _ -> {});
         ResponseBudget budget = new ResponseBudget();
         Acceptor acceptor = connection -> {
             ClientSession session = new ClientSession(connection, host, budget);

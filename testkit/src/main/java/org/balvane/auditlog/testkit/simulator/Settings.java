@@ -3,11 +3,13 @@ package org.balvane.auditlog.testkit.simulator;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,11 @@ public final class Settings {
     public final int memberCount;
     public int shardCount = 1;
 
-    /** The nodes upgrade an older version at once. It is part of genesis, so it also decides the leader ring. */
+    /** It is part of genesis, so it also decides the leader ring. */
     public int initialLedgerVersion = LedgerVersion.NEWEST;
+
+    /** Each member's current consent, which may change during a run. By default the nodes upgrade an older version at once. */
+    public IntFunction<UpgradeConsent> upgradeConsents = _ -> new UpgradeConsent(LedgerVersion.NEWEST, MemberSet.EMPTY);
 
     public Tuning tuning = Tuning.DEFAULT;
 

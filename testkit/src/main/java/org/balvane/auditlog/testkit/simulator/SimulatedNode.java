@@ -85,7 +85,8 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
                 member,
                 simulation.getConsortium().getSigningKeys(member),
                 bootId,
-                settings.tuning);
+                settings.tuning,
+                () -> settings.upgradeConsents.apply(member));
         lyingHost = isHonest()
                 ? null
                 : new LyingHost(config, this, simulation.getConsortium().getAdminKey(member), random);

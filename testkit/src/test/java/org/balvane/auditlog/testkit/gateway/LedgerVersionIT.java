@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
@@ -72,6 +73,7 @@ final class LedgerVersionIT {
                 directory.resolve("revocation.json"));
         assertThat(submitRevocation().expectExitCode(3).errors()).contains("ledger version 1");
 
+        activateWithoutLateMember();
         startNodes(node -> node.member() == LATE_MEMBER);
         for (NodeId node : cluster.getNodes()) {
             waitUntil(
@@ -96,6 +98,41 @@ final class LedgerVersionIT {
                 directory.resolve("after"),
                 getMember(2).getDataDirectory(0),
                 getMember(2).getDataDirectory(1));
+    }
+
+    private void activateWithoutLateMember() throws Exception {
+        assertThat(runUpgrade("activate", LATE_MEMBER, "--timeout", 0.5)
+                        .expectExitCode(3)
+                        .errors())
+                .contains("shards [0, 1] have not confirmed");
+        assertThat(runUpgrade("activate", 0, "--without", "2,3")
+                        .expectExitCode(2)
+                        .errors())
+                .contains("leaves 2 members; a shard needs 3");
+        runUpgrade("activate", 0).expectExitCode(0);
+        runUpgrade("activate", 1).expectExitCode(0);
+        runUpgrade("withdraw", 0).expectExitCode(0);
+        assertThat(runUpgrade("status", 0).output())
+                .contains("ledger version 1 is active; version 2 lacks the consent of members [0, 2, 3]");
+        for (int member = 0; member < LATE_MEMBER; member++) {
+            runUpgrade("activate", member, "--without", LATE_MEMBER).expectExitCode(0);
+        }
+        waitUntil(
+                "shard 0 is at the newest ledger version",
+                () -> runUpgrade("status", 0)
+                        .output()
+                        .contains("shard 0: ledger version " + LedgerVersion.NEWEST + " is active\n"));
+    }
+
+    private Auditlog.Result runUpgrade(String subcommand, int member, Object... options) throws Exception {
+        return Auditlog.run(Stream.concat(
+                        Stream.of(
+                                "upgrade",
+                                subcommand,
+                                "--client",
+                                getMember(member).getOperatorFile()),
+                        Stream.of(options))
+                .toArray());
     }
 
     private void assertStreamQuota() throws Exception {

@@ -79,7 +79,7 @@ class StatusPageIT {
         ExternalPrograms.requireProgram("chromium", "chromium");
         String text = "<script>document.title='x'</script><img src=x> & {{time}} \"'";
         ShardStatus.Node node = new ShardStatus.Node(
-                0, "a", ShardStatus.State.UNAVAILABLE, 0, false, true, 1, text, null, null, false, text);
+                0, "a", ShardStatus.State.UNAVAILABLE, 0, false, true, 1, text, null, null, false, text, null);
         ShardStatus shard = new ShardStatus(
                 0, 0, 1, null, 0, 0, false, 3, -2, List.of(node), List.of(new NodeStatus.TermEnd(1, 0, text)));
         Path file = Files.writeString(root.resolve("status.html"), StatusPage.format(List.of(shard), Instant.EPOCH));
@@ -128,7 +128,7 @@ class StatusPageIT {
                         ShardStatus.State.FOLLOWER,
                         ShardStatus.State.FOLLOWER,
                         ShardStatus.State.UNAVAILABLE)
-                .map(state -> new ShardStatus.Node(0, "a", state, 100, true, false, 0, "", 0L, 0L, false, null))
+                .map(state -> new ShardStatus.Node(0, "a", state, 100, true, false, 0, "", 0L, 0L, false, null, null))
                 .toList();
         ShardStatus shard = new ShardStatus(0, 0, 1, 0, 5, 1, true, 3, 1, nodes, List.of());
 

@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.balvane.auditlog.consensus.message.RecordOffer;
-import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.junit.jupiter.api.Test;
 
 /** How ledger upgrades and client revocations reach the log. */
 final class LedgerRecordScenarioTest {
+    private static final int LAST_MEMBER = 6;
+
     @Test
     void shardUpgradesOnceEveryMemberSupportsTheVersion() {
         Scenario scenario = startScenario(1, 2);
@@ -35,31 +37,38 @@ final class LedgerRecordScenarioTest {
         assertThat(listVersions(scenario)).containsOnly(LedgerVersion.NEWEST);
     }
 
-    /** A day cannot be simulated, so the stored period is shortened to 10 windows. */
     @Test
-    void gracePeriodOutlastsRestartsAndEpochs() {
+    void upgradeWaitsUntilAQuorumWaivesTheMemberWithoutConsent() {
         Scenario scenario = startScenario(LedgerVersion.NEWEST - 1, 2);
-        int oldMember = scenario.getFollower();
-        dropUpgradeOffers(scenario, (sender, _) -> sender == oldMember);
-        scenario.runFor(5000);
-        long endWindow = scenario.shard.getNewestHeader().summary().window() + 10;
-        for (int member : MemberSet.ofAll(7)) {
-            scenario.shard.crash(member);
-            DiskImage disk = scenario.shard.getDisk(member);
-            VoteState state = VoteState.decode(disk.getVoteState());
-            assertThat(state.upgradeGrace().endWindow()).isGreaterThan(endWindow);
-            disk.writeVoteState(state.withUpgradeGrace(new VoteState.UpgradeGrace(LedgerVersion.NEWEST, endWindow))
-                    .encode());
-        }
-        MemberSet.ofAll(7).forEach(scenario.shard::start);
-        scenario.runFor(2000);
-        scenario.simulation.rotateKeys(MemberSet.ofAll(7));
-        scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 1);
+        scenario.network.setFilter(null);
+        setWaiverCount(scenario, scenario.settings.getQuorum() - 1);
+        scenario.assertStableFor(20_000);
+        scenario.restartAll();
+        scenario.runFor(20_000);
         assertThat(listVersions(scenario)).containsOnly(LedgerVersion.NEWEST - 1);
 
-        scenario.waitUntil(() -> listVersions(scenario).contains(LedgerVersion.NEWEST));
+        setWaiverCount(scenario, scenario.settings.getQuorum());
 
-        assertThat(scenario.shard.getNewestHeader().summary().window()).isGreaterThanOrEqualTo(endWindow);
+        scenario.assertStableFor(10_000);
+        assertThat(listVersions(scenario)).containsOnly(LedgerVersion.NEWEST);
+    }
+
+    @Test
+    void laggingAndWipedNodesLearnOfTheActivation() {
+        Scenario scenario = startScenario(LedgerVersion.NEWEST - 1, 2);
+        scenario.shard.crash(LAST_MEMBER);
+        scenario.network.setFilter(null);
+        setWaiverCount(scenario, LAST_MEMBER);
+        scenario.waitUntil(() -> listVersions(scenario).stream().allMatch(version -> version == LedgerVersion.NEWEST));
+
+        scenario.shard.start(LAST_MEMBER);
+        scenario.waitUntil(() -> getState(scenario, LAST_MEMBER).getVersion() == LedgerVersion.NEWEST);
+        scenario.shard.crash(LAST_MEMBER);
+        scenario.shard.wipeDisk(LAST_MEMBER);
+        scenario.shard.start(LAST_MEMBER);
+
+        scenario.waitUntil(() -> getState(scenario, LAST_MEMBER).getVersion() == LedgerVersion.NEWEST);
+        scenario.simulation.healAndVerify();
     }
 
     @Test
@@ -118,6 +127,14 @@ final class LedgerRecordScenarioTest {
                 .getNetwork()
                 .setFilter((_, _, message) -> !(message instanceof RecordOffer(LedgerUpgrade _)));
         return new Scenario(simulation);
+    }
+
+    /** All members but the last consent, and the first {@code waiverCount} waive it. */
+    private static void setWaiverCount(Scenario scenario, int waiverCount) {
+        scenario.settings.upgradeConsents = member -> member == LAST_MEMBER
+                ? UpgradeConsent.NONE
+                : new UpgradeConsent(
+                        LedgerVersion.NEWEST, member < waiverCount ? MemberSet.of(LAST_MEMBER) : MemberSet.EMPTY);
     }
 
     private static void dropUpgradeOffers(Scenario scenario, BiPredicate<Integer, Integer> isLinkAffected) {

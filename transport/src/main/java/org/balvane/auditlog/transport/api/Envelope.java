@@ -16,11 +16,21 @@ public record Envelope<T extends Encodable>(long requestId, T message) {
     public static final int VERSION = 1;
     public static final long NO_REQUEST = 0;
 
+    /** What a frame of any release starts with. */
+    public record Header(long requestId, int tag) {}
+
+    public static Header decodeHeader(Bytes frame) {
+        Decoder decoder = new Decoder(frame);
+        return new Header(readRequestId(decoder), decoder.readU8());
+    }
+
     public static <T extends Encodable> Envelope<T> decode(Bytes frame, TaggedCodec<T> codec) {
-        return Decoder.decode(frame, decoder -> {
-            FormatException.checkRange("client protocol version", decoder.readU8(), VERSION, VERSION);
-            return new Envelope<>(decoder.readU64(), codec.readFrom(decoder));
-        });
+        return Decoder.decode(frame, decoder -> new Envelope<>(readRequestId(decoder), codec.readFrom(decoder)));
+    }
+
+    private static long readRequestId(Decoder decoder) {
+        FormatException.checkRange("client protocol version", decoder.readU8(), VERSION, VERSION);
+        return decoder.readU64();
     }
 
     public Bytes encode(TaggedCodec<T> codec) {

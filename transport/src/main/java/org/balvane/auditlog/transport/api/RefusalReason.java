@@ -19,7 +19,9 @@ public enum RefusalReason {
     /** The caller's identity or certificate does not permit the request. */
     FORBIDDEN,
     /** An operator moved that part of the log to an archive, so this node will not serve it again. */
-    PRUNED;
+    PRUNED,
+    /** The node's release does not know the request. */
+    UNSUPPORTED;
 
     /** Returns whether the same request may succeed later or on another honest node. */
     public boolean isRetryable() {

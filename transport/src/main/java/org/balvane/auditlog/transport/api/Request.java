@@ -13,8 +13,9 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.TaggedCodec;
+import org.balvane.auditlog.format.UpgradeConsent;
 
-/** A message from a client to a node. The node may answer any request with {@link Response.Refusal}. */
+/** A message from a client to a node. The node may answer any request with {@link Response.Refusal}. A changed request or response takes a new tag. */
 public sealed interface Request extends Encodable {
     TaggedCodec<Request> CODEC = new TaggedCodec<Request>("request")
             .register(0, WatchConfigurations.class, decoder -> new WatchConfigurations(decoder.readU32()))
@@ -59,7 +60,9 @@ public sealed interface Request extends Encodable {
                     19,
                     ListProducers.class,
                     decoder -> new ListProducers(decoder.readU16(), decoder.readU16(), decoder.readU32()))
-            .register(20, FindProducerKey.class, FindProducerKey::readFrom);
+            .register(20, FindProducerKey.class, FindProducerKey::readFrom)
+            .register(21, GetRelease.class, decoder -> new GetRelease())
+            .register(22, SetUpgradeConsent.class, decoder -> new SetUpgradeConsent(UpgradeConsent.readFrom(decoder)));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -235,6 +238,20 @@ public sealed interface Request extends Encodable {
         public void writeTo(Encoder encoder) {}
     }
 
+    /** Asks for a {@link ReleaseStatus}. */
+    record GetRelease() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+
+    /** Replaces the node's consent durably. Only an operator of the node's own member may send it. */
+    record SetUpgradeConsent(UpgradeConsent consent) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(consent);
+        }
+    }
+
     /** Asks the leader to end its term. Only an operator of the node's own member may send it. */
     record HandOver() implements Request {
         @Override
@@ -278,7 +295,7 @@ public sealed interface Request extends Encodable {
         public void writeTo(Encoder encoder) {}
     }
 
-    /** Asks for a {@link Response.HistoryStatus}. A node of an older release closes the connection. */
+    /** Asks for a {@link Response.HistoryStatus}. */
     record GetHistoryStatus() implements Request {
         @Override
         public void writeTo(Encoder encoder) {}

@@ -35,6 +35,7 @@ public sealed interface Response extends Encodable
                 Response.LeafIndex,
                 Response.PrunedConflict,
                 Response.HistoryStatus,
+                ReleaseStatus,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
@@ -70,6 +71,7 @@ public sealed interface Response extends Encodable
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
+            .register(18, ReleaseStatus.class, ReleaseStatus::readFrom)
             .register(16, HistoryStatus.class, HistoryStatus::readFrom)
             .register(
                     17,
