@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -82,6 +83,7 @@ final class UpgradeIT {
             startNodes(cluster.getNodes());
             checkStoredEntries();
             continueAppends();
+            activateNewestVersion();
             continueGateway();
             restoreLostDisk();
             runWithGenesis(Stream.of(
@@ -136,6 +138,19 @@ final class UpgradeIT {
                             List.of(key + " 21"))
                     .expectExitCode(0);
             assertThat(lookUpEntries(keyOfMember.getKey(), key)).isEqualTo(createLines(key, 21));
+        }
+    }
+
+    private void activateNewestVersion() throws Exception {
+        for (int member = 0; member < MEMBER_COUNT; member++) {
+            Auditlog.runSuccessfully(
+                    "upgrade", "activate", "--client", getMember(member).getOperatorFile());
+        }
+        for (NodeId node : cluster.getNodes()) {
+            GatewayProcess.waitUntil(
+                    node + " is at the newest ledger version",
+                    () -> cluster.getProbe(node).readMetricValues().get("auditlog_ledger_version")
+                            == LedgerVersion.NEWEST);
         }
     }
 
