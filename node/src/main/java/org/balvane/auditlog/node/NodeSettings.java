@@ -4,8 +4,10 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
@@ -75,9 +77,24 @@ public record NodeSettings(
 
     /** Checks that both listeners can be bound, given the node's {@code host:port} in the configuration. */
     public void checkListeners(String nodeAddress) throws IOException {
+        if (listenHost.isEmpty()) {
+            // With several addresses, the node listens on every interface.
+            List<InetSocketAddress> resolved = HostAddresses.resolveAll(nodeAddress);
+            if (resolved.size() == 1
+                    && !HostAddresses.isLocal(resolved.getFirst().getAddress())) {
+                throw new BindException("the node's address " + nodeAddress
+                        + " is not of this machine; behind NAT, set listen_host to the local address or "
+                        + ALL_INTERFACES);
+            }
+        }
+        checkHttpPort(nodeAddress);
+    }
+
+    /** Checks that the monitoring listener leaves the port of the node at {@code nodeAddress} free, which runs on this machine. */
+    public void checkHttpPort(String nodeAddress) throws IOException {
         InetAddress http = resolveLocalHost("http_host", httpHost);
         InetAddress host = listenHost.isEmpty() ? null : resolveLocalHost("listen_host", listenHost);
-        if (nodeAddress.endsWith(":" + httpPort)) {
+        if (HostAddresses.getPort(nodeAddress) == httpPort) {
             InetAddress nodeHost =
                     host == null ? Sockets.resolveAddress(nodeAddress).getAddress() : host;
             if (nodeHost.equals(http) || nodeHost.isAnyLocalAddress() || http.isAnyLocalAddress()) {

@@ -49,6 +49,15 @@ final class NodeSettingsTest {
                 .isInstanceOf(FormatException.class);
     }
 
+    @Test
+    void addressOfAnotherMachineNeedsAListenHost() throws Exception {
+        String documentationAddress = "192.0.2.1:7000";
+        parseSettings("listen_host = '0.0.0.0'").checkListeners(documentationAddress);
+
+        assertThatThrownBy(() -> parseSettings("").checkListeners(documentationAddress))
+                .hasMessageContaining("behind NAT, set listen_host");
+    }
+
     private static NodeSettings parseSettings(String line) {
         return NodeSettings.parse("node.toml", (REQUIRED_SETTINGS + line).getBytes(StandardCharsets.UTF_8));
     }

@@ -22,7 +22,7 @@ public final class HostAddresses {
 
     /** Returns at least one address; blocks on DNS unless the host is an IP address. */
     public static List<InetSocketAddress> resolveAll(String address) throws UnknownHostException {
-        int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+        int port = getPort(address);
         return Stream.of(InetAddress.getAllByName(getHost(address)))
                 .map(ipAddress -> new InetSocketAddress(ipAddress, port))
                 .distinct()
@@ -96,7 +96,8 @@ public final class HostAddresses {
                 || NetworkInterface.getByInetAddress(address) != null;
     }
 
-    private static boolean isLocal(String address) {
+    /** Returns whether the host of {@code address} resolves to an address of this machine. */
+    public static boolean isLocal(String address) {
         try {
             for (InetSocketAddress resolved : resolveAll(address)) {
                 if (isLocal(resolved.getAddress())) {
@@ -122,7 +123,11 @@ public final class HostAddresses {
         return NetUtil.createByteArrayFromIpAddressString(host) != null;
     }
 
-    private static String getHost(String address) {
+    public static int getPort(String address) {
+        return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    }
+
+    public static String getHost(String address) {
         return address.substring(0, address.lastIndexOf(':'));
     }
 }

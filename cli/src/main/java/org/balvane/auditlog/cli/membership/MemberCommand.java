@@ -95,11 +95,13 @@ public final class MemberCommand {
         Path genesisFile = directory.path().resolve("genesis.json");
         GenesisFile.write(genesisFile, chain);
         directory.createOperator(genesisFile);
+        List<Integer> httpPorts = HttpPorts.selectPorts(listed.addresses());
         for (int shard = 0; shard < listed.addresses().size(); shard++) {
-            String address = listed.addresses().get(shard);
-            int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
             directory.createNode(
-                    genesisFile, new NodeId(number, shard), port + 1, Objects.requireNonNullElse(settings, List.of()));
+                    genesisFile,
+                    new NodeId(number, shard),
+                    httpPorts.get(shard),
+                    Objects.requireNonNullElse(settings, List.of()));
             Path data = directory.readDataDirectory(shard);
             if (newCluster && !(isRepeated && isInitialized(data, chain.getOrigin(shard), number))) {
                 LogStore.initialize(data, chain.getOrigin(shard), number);

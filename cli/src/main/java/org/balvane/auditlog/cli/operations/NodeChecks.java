@@ -18,6 +18,7 @@ import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.node.SigningKeys;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.DirectWriteCheck;
+import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.balvane.auditlog.transport.tls.TrustStore;
@@ -56,10 +57,7 @@ final class NodeChecks {
                 "settings",
                 () -> "member " + settings.member() + " (" + getMember().name() + "), shard " + settings.shard()
                         + ", epoch " + chain.getEpoch() + " of cluster " + chain.getGenesisHash());
-        report.run("listeners", () -> {
-            settings.checkListeners(getMember().addresses().get(settings.shard()));
-            return "listen_host, http_host and http_port fit this machine";
-        });
+        report.run("listeners", this::checkListeners);
         report.run("signing key", this::checkSigningKey);
         report.run("certificate", this::checkCertificate);
         report.run("data", () -> checkData(dataDirectory));
@@ -84,6 +82,21 @@ final class NodeChecks {
 
     private Member getMember() {
         return chain.getNewest().members().get(settings.member());
+    }
+
+    private String checkListeners() throws IOException {
+        String ownAddress = getMember().addresses().get(settings.shard());
+        settings.checkListeners(ownAddress);
+        for (Member member : chain.getNewest().members()) {
+            for (String address : member.addresses()) {
+                if (HostAddresses.getPort(address) == settings.httpPort()
+                        && (HostAddresses.getHost(address).equals(HostAddresses.getHost(ownAddress))
+                                || HostAddresses.isLocal(address))) {
+                    settings.checkHttpPort(address);
+                }
+            }
+        }
+        return "the node's address, listen_host, http_host and http_port fit this machine";
     }
 
     private String checkSigningKey() throws IOException {
