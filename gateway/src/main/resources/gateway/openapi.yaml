@@ -15,7 +15,7 @@ paths:
   /v1/entries:
     post:
       operationId: appendEntry
-      summary: Appends the body as one entry. Needs the permission append.
+      summary: Appends the body as one record, also under each patient if it is an audit event. Needs the permission append.
       parameters:
         - $ref: "#/components/parameters/RoutingKey"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -48,13 +48,13 @@ paths:
           in: query
           description: >-
             A JSON Pointer to each JSON record's unique id. A record that the caller has sent before, byte for byte,
-            gets its original receipt. It cannot be combined with Idempotency-Key.
+            gets its original receipt.
           schema: {type: string, example: /id}
         - name: record_pointer
           in: query
           description: >-
-            A JSON Pointer to a string that holds JSON text, for a shipper that wraps each line. key_pointer and the
-            search for patients then apply to that text. The whole record is saved.
+            A JSON Pointer to a string that holds JSON text, for a shipper that wraps each line. key_pointer
+            then applies to that text. The whole record is saved.
           schema: {type: string, example: /line}
         - name: on_invalid
           in: query
@@ -188,6 +188,26 @@ paths:
           $ref: "#/components/responses/Receipt"
         default:
           $ref: "#/components/responses/Problem"
+  /fhir:
+    post:
+      operationId: appendFhirBatch
+      summary: Appends each AuditEvent of a batch or transaction Bundle under its own patients. Needs the permission append.
+      parameters:
+        - $ref: "#/components/parameters/RoutingKey"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/fhir+json:
+            schema: {type: object}
+      responses:
+        "200":
+          description: A batch-response or transaction-response, with the status of each entry and its receipt or the cause of its failure.
+          content:
+            application/fhir+json:
+              schema: {type: object}
+        default:
+          $ref: "#/components/responses/Resource"
   /fhir/AuditEvent:
     post:
       operationId: appendAuditEvent

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
+import tools.jackson.core.JsonPointer;
 
 /**
  * The content of gateway.toml, which docs/gateway.md describes. Paths are relative to that file.
@@ -46,7 +48,9 @@ public record GatewaySettings(
             Map.entry("syslog", new Syslog("127.0.0.1", 0)),
             Map.entry("tls", new Tls("gateway.pem", "gateway.pem", "authority.crt")),
             Map.entry("callers", List.of()),
-            Map.entry("files", List.of()));
+            Map.entry("callers[]", Map.of("fhir_base", "")),
+            Map.entry("files", List.of()),
+            Map.entry("files[]", Map.of("key_pointer", "", "fhir_base", "")));
 
     public record Http(String host, int port, boolean useTls, int maxConnections, int timeoutSeconds) {
         public Http {
@@ -75,7 +79,12 @@ public record GatewaySettings(
         STATUS
     }
 
-    public record Caller(String name, String tokenFile, Set<Permission> permissions) {}
+    /** {@code fhirBase} is the URL of the server that the caller's relative references mean, or empty. */
+    public record Caller(String name, String tokenFile, Set<Permission> permissions, String fhirBase) {
+        public Caller {
+            checkFhirBase("callers", fhirBase);
+        }
+    }
 
     public enum LogFormat {
         @JsonProperty("jsonlog")
@@ -86,8 +95,31 @@ public record GatewaySettings(
         LINES
     }
 
-    /** The files in {@code directory} whose names match the glob {@code pattern}. */
-    public record FileSource(String name, String directory, String pattern, LogFormat format) {}
+    /**
+     * The files in {@code directory} whose names match the glob {@code pattern}.
+     *
+     * @param keyPointer the JSON Pointer of each record's routing keys, or empty
+     * @param fhirBase as for a {@link Caller}
+     */
+    public record FileSource(
+            String name, String directory, String pattern, LogFormat format, String keyPointer, String fhirBase) {
+        public FileSource {
+            checkFhirBase("files", fhirBase);
+            if (!keyPointer.isEmpty() && (format == LogFormat.CSVLOG || !keyPointer.startsWith("/"))) {
+                throw new FormatException("files.key_pointer is '" + keyPointer
+                        + "'; expected a JSON Pointer such as /patient/id, and a format other than csvlog");
+            }
+        }
+
+        public FileSource(String name, String directory, String pattern, LogFormat format) {
+            this(name, directory, pattern, format, "", "");
+        }
+
+        public RecordRouter createRouter() {
+            return RecordRouter.create(
+                    keyPointer.isEmpty() ? null : JsonPointer.compile(keyPointer), PatientId.normalizeServer(fhirBase));
+        }
+    }
 
     public GatewaySettings {
         Json.checkVersion(version);
@@ -107,6 +139,13 @@ public record GatewaySettings(
 
     public static GatewaySettings read(Path file) throws IOException {
         return Toml.read(file, GatewaySettings.class, DEFAULTS);
+    }
+
+    private static void checkFhirBase(String table, String url) {
+        if (!url.isEmpty() && PatientId.normalizeServer(url) == null) {
+            throw new FormatException(
+                    table + ".fhir_base is '" + url + "'; expected a URL such as https://ehr.example.org/fhir");
+        }
     }
 
     private static void checkNames(String table, List<String> names) {

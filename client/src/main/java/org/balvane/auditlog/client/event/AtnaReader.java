@@ -41,7 +41,7 @@ final class AtnaReader {
         } catch (XMLStreamException _) {
             budget.markIncomplete();
         }
-        return new AuditEvent(List.of(message), null, atna.time, atna.patients.toList());
+        return new AuditEvent(List.of(message), message, null, atna.time, atna.patients.toList());
     }
 
     private void readElement(XMLStreamReader reader) throws XMLStreamException {

@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
  * One event of a record.
  *
  * @param slices the consecutive parts of {@link #data}. The events of a Bundle share the slices of the resources that they refer to
+ * @param resource the event without any envelope or Bundle around it
  * @param id the FHIR resource's own id, or null
  * @param time when it happened, or null if it does not say
  * @param patients distinct, in the order in which the event names them
  */
 public record AuditEvent(
-        List<Bytes> slices, @Nullable String id, @Nullable TimeSpan time, List<PatientId> patients) {
+        List<Bytes> slices,
+        Bytes resource,
+        @Nullable String id,
+        @Nullable TimeSpan time,
+        List<PatientId> patients) {
     /** Returns a record that holds no other event, and from which the extractor reads the same id, time and patients. */
     public Bytes data() {
         if (slices.size() == 1) {

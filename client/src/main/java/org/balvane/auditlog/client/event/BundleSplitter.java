@@ -62,12 +62,12 @@ final class BundleSplitter {
             }
         }
         if (targets.isEmpty() && !patients.hasUsedDefaultServer()) {
-            return new AuditEvent(List.of(data), event.findId(), event.findTime(), patients.toList());
+            return new AuditEvent(List.of(data), data, event.findId(), event.findTime(), patients.toList());
         }
         List<Bytes> slices = new ArrayList<>(List.of(createBundleStart(server), data, ENTRY_END));
         slices.addAll(targetSlices);
         slices.add(BUNDLE_END);
-        return new AuditEvent(slices, event.findId(), event.findTime(), patients.toList());
+        return new AuditEvent(slices, data, event.findId(), event.findTime(), patients.toList());
     }
 
     /** Returns whether an event that {@link #readEvent} has returned includes {@code entry}. */
@@ -77,7 +77,11 @@ final class BundleSplitter {
 
     AuditEvent readRemainder(BundleEntry entry) {
         return new AuditEvent(
-                List.of(entry.data()), null, null, readPatients(entry).toList());
+                List.of(entry.data()),
+                entry.data(),
+                null,
+                null,
+                readPatients(entry).toList());
     }
 
     private PatientSet readPatients(BundleEntry entry) {

@@ -59,11 +59,13 @@ public final class EventExtractor {
                 && remainders.size() == remainderCount
                 && (hasEnvelope || !(regions.getFirst() instanceof Region.Bundle))
                 && (defaultServer == null || last.slices().size() == 1)) {
-            events.set(eventCount, new AuditEvent(List.of(container), last.id(), last.time(), last.patients()));
+            events.set(
+                    eventCount,
+                    new AuditEvent(List.of(container), last.resource(), last.id(), last.time(), last.patients()));
         } else if (hasEnvelope) {
             List<Bytes> slices = new ArrayList<>();
             gaps.forEach(gap -> slices.addAll(List.of(PLACEHOLDER, gap)));
-            remainders.add(new AuditEvent(slices.subList(1, slices.size()), null, null, List.of()));
+            remainders.add(new AuditEvent(slices.subList(1, slices.size()), Bytes.EMPTY, null, null, List.of()));
         }
     }
 

@@ -44,9 +44,7 @@ public final class JsonRecords {
     public static JsonNode parse(Bytes record) {
         try (JsonParser parser = new DuplicateKeepingParser(createParser(record))) {
             JsonNode value = MAPPER.readTree(parser);
-            if (parser.nextToken() != null) {
-                throw createError(parser.currentTokenLocation(), "a second value follows the first");
-            }
+            checkEnd(parser);
             return Objects.requireNonNullElse(value, MAPPER.missingNode());
         } catch (JacksonException e) {
             throw convertError(e);
@@ -65,13 +63,7 @@ public final class JsonRecords {
                     isInArray = !isInArray;
                     continue;
                 }
-                int start = (int) parser.currentTokenLocation().getByteOffset();
-                parser.skipChildren().finishToken();
-                // After a top-level number, the parser has also consumed the separator.
-                int length = token.isNumeric()
-                        ? parser.getStringLength()
-                        : (int) parser.currentLocation().getByteOffset() - start;
-                values.add(text.slice(start, length));
+                values.add(readValue(parser, text));
             }
         } catch (JacksonException e) {
             throw convertError(e);
@@ -79,16 +71,57 @@ public final class JsonRecords {
         return values;
     }
 
-    /** Returns the number of tokens in {@code text}, which bounds the size of its tree. */
-    public static long countTokens(Bytes text) {
-        try (JsonParser parser = createParser(text)) {
+    /** Returns the bytes of the value of the first property {@code name} of {@code object}, or null. */
+    public static @Nullable Bytes findProperty(Bytes object, String name) {
+        try (JsonParser parser = createParser(object)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                return null;
+            }
+            for (String next = parser.nextName(); next != null; next = parser.nextName()) {
+                parser.nextToken();
+                if (next.equals(name)) {
+                    return readValue(parser, object);
+                }
+                parser.skipChildren();
+            }
+            return null;
+        } catch (JacksonException e) {
+            throw convertError(e);
+        }
+    }
+
+    private static Bytes readValue(JsonParser parser, Bytes text) {
+        boolean isNumber = parser.currentToken().isNumeric();
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        // After a top-level number, the parser has also consumed the separator.
+        return text.slice(
+                start,
+                isNumber
+                        ? parser.getStringLength()
+                        : (int) parser.currentLocation().getByteOffset() - start);
+    }
+
+    /** Checks {@code record} as {@link #parse} does. Returns the number of its tokens, which bounds the size of its tree. */
+    public static long countTokens(Bytes record) {
+        try (JsonParser parser = createParser(record)) {
             long count = 0;
             while (parser.nextToken() != null) {
                 count++;
+                parser.finishToken();
+                if (parser.streamReadContext().inRoot()) {
+                    checkEnd(parser);
+                }
             }
             return count;
         } catch (JacksonException e) {
             throw convertError(e);
+        }
+    }
+
+    private static void checkEnd(JsonParser parser) {
+        if (parser.nextToken() != null) {
+            throw createError(parser.currentTokenLocation(), "a second value follows the first");
         }
     }
 

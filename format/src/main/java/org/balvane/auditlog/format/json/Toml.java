@@ -27,7 +27,10 @@ public final class Toml {
 
     private Toml() {}
 
-    /** Reads {@code file}; {@code defaults} supplies the settings that it omits, also inside tables. */
+    /**
+     * Reads {@code file}; {@code defaults} supplies the settings that it omits, also inside tables. The default {@code NAME[]} applies
+     * to each table of the array {@code NAME}.
+     */
     public static <T> T read(Path file, Class<T> type, Map<String, ?> defaults) throws IOException {
         return parse(file.toString(), TextFiles.read(file).toByteArray(), type, defaults);
     }
@@ -41,6 +44,15 @@ public final class Toml {
             String source, byte[] content, Class<T> type, Map<String, ?> defaults, String... ignoredSettings) {
         try {
             ObjectNode settings = merge(MAPPER.valueToTree(defaults), MAPPER.readTree(content));
+            for (String name : defaults.keySet()) {
+                if (name.endsWith("[]") && settings.remove(name) instanceof ObjectNode tableDefaults) {
+                    for (JsonNode element : settings.path(name.substring(0, name.length() - "[]".length()))) {
+                        if (element instanceof ObjectNode table) {
+                            tableDefaults.forEachEntry(table::putIfAbsent);
+                        }
+                    }
+                }
+            }
             for (String ignored : ignoredSettings) {
                 JsonPointer pointer = JsonPointer.compile(ignored);
                 if (settings.at(pointer.head()) instanceof ObjectNode table) {

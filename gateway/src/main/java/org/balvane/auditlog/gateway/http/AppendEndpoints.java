@@ -2,16 +2,20 @@ package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.gateway.RecordRouter;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** The endpoints that append. Each checks its whole request before it appends anything. */
 public final class AppendEndpoints {
@@ -32,13 +36,21 @@ public final class AppendEndpoints {
 
     private CompletableFuture<Reply> appendEntry(Call call, ParserVersion version) {
         Bytes data = checkEntryLength(call.decodeBody());
-        return appender.appendRecord(call, KeyedRecord.create(data, List.of(), call.getDefaultKey(), null), version)
-                .thenApply(List::getFirst)
-                .thenApply(receipt -> receiptWriter
+        Batch batch = version == ParserVersion.CURRENT
+                ? routeBody(call, data, true)
+                : new Batch(List.of(KeyedRecord.create(data, List.of(), call.getDefaultKey(), null)), 0, "", List.of());
+        CompletableFuture<Receipt> result =
+                batch.records().size() == 1 && batch.unkeyedRecords().isEmpty()
+                        ? appender.appendRecord(call, batch.records().getFirst(), version)
+                                .thenApply(List::getFirst)
+                        : appender.appendBatch(call, batch, version).thenApply(Iterator::next);
+        return result.thenApply(receipt -> addProblems(
+                receiptWriter
                         .createReply(HttpResponseStatus.CREATED, receipt)
                         .withHeader(
                                 HttpHeaderNames.LOCATION,
-                                "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index()));
+                                "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index()),
+                batch));
     }
 
     CompletableFuture<Reply> appendAuditEvent(Call call) {
@@ -46,13 +58,27 @@ public final class AppendEndpoints {
     }
 
     private CompletableFuture<Reply> appendAuditEvent(Call call, ParserVersion version) {
-        KeyedRecord record = readAuditEvent(call, version);
+        if (call.headers().contains("If-None-Exist")) {
+            throw new FormatException("If-None-Exist " + Fhir.CONDITIONAL_CREATE_PROBLEM);
+        }
+        Bytes data = checkEntryLength(call.decodeText());
+        JsonRecords.countTokens(data);
+        if (!Fhir.readResourceType(data).equals("AuditEvent")) {
+            throw new FormatException(
+                    "expected a JSON object whose resourceType is AuditEvent; post a Bundle to /fhir");
+        }
+        KeyedRecord record = version == ParserVersion.CURRENT
+                ? routeBody(call, data, false).records().getFirst()
+                : routeAsEarlierRelease(call, data);
         call.reservation().add((record.entries().size() - 1L) * FHIR_RECEIPT_BYTES);
-        return appender.appendRecord(call, record, version).thenApply(receipts -> {
-            Receipt first = receipts.getFirst();
-            return Fhir.createSuccess(receipts, receiptWriter)
-                    .withHeader(HttpHeaderNames.LOCATION, "/fhir/AuditEvent/" + first.getShard() + "-" + first.index());
-        });
+        return appender.appendRecord(call, record, version)
+                .thenApply(receipts -> Fhir.createSuccess(receipts, receiptWriter));
+    }
+
+    CompletableFuture<Reply> appendFhirBatch(Call call) {
+        FhirBatch request = new FhirBatch(call, appender.createParserContext(call));
+        return appender.appendBatch(call, request.getBatch(), ParserVersion.CURRENT)
+                .thenApply(receipts -> request.createReply(receipts, receiptWriter));
     }
 
     CompletableFuture<Reply> appendBatch(Call call) {
@@ -60,33 +86,43 @@ public final class AppendEndpoints {
     }
 
     private CompletableFuture<Reply> appendBatch(Call call, ParserVersion version) {
-        BatchParser.Batch batch = BatchParser.parse(call, version, appender.getStorageLimits(), appender::isStored);
-        return appender.appendBatch(call, batch, version).thenApply(receipts -> {
-            Reply reply = receiptWriter.createListReply(receipts);
-            return batch.problemCount() == 0
-                    ? reply
-                    : reply.withHeader(
-                            InputProblemLog.HEADER,
-                            InputProblemLog.toPrintable(batch.problemCount() + "; first: " + batch.firstProblem()));
-        });
+        Batch batch = BatchParser.parse(call, version, appender.createParserContext(call));
+        return appender.appendBatch(call, batch, version)
+                .thenApply(receipts -> addProblems(receiptWriter.createListReply(receipts), batch));
     }
 
-    private static KeyedRecord readAuditEvent(Call call, ParserVersion version) {
-        if (call.headers().contains("If-None-Exist")) {
-            throw new FormatException("If-None-Exist is not supported, because it needs a FHIR search; send "
-                    + Appender.IDEMPOTENCY_KEY + " to make a retry safe");
-        }
-        Bytes data = checkEntryLength(call.decodeText());
-        JsonNode event = Fhir.parseAuditEvent(data);
-        List<Bytes> keys = new ArrayList<>(FhirPatients.findKeys(event, version).stream()
-                .map(JsonRecords::encodeKey)
-                .toList());
-        Bytes hashedKey = call.findRoutingKey();
-        if (hashedKey == null) {
-            hashedKey = Bytes.fromUtf8(FhirPatients.findFirstEntityKey(event).orElse(call.caller()));
-        } else {
-            keys.addFirst(hashedKey);
-        }
+    private static Reply addProblems(Reply reply, Batch batch) {
+        return batch.problemCount() == 0
+                ? reply
+                : reply.withHeader(
+                        InputProblemLog.HEADER,
+                        InputProblemLog.toPrintable(batch.problemCount() + "; first: " + batch.firstProblem()));
+    }
+
+    /** Routes a body that is one record. {@link BatchBuilder} describes {@code isOpaque}. */
+    private Batch routeBody(Call call, Bytes data, boolean isOpaque) {
+        BatchParser.Context context = appender.createParserContext(call);
+        BatchBuilder builder =
+                new BatchBuilder(call, new BatchProblems(call), context.limits(), data.length(), isOpaque);
+        builder.addRecord(
+                RecordRouter.create(null, context.fhirServer())
+                        .routeRecord(data, MissingNode.getInstance(), call.findRoutingKey()),
+                null);
+        return builder.build();
+    }
+
+    private static KeyedRecord routeAsEarlierRelease(Call call, Bytes data) {
+        JsonNode event = JsonRecords.parse(data);
+        Bytes headerKey = call.findRoutingKey();
+        List<Bytes> keys = new RecordRouter(record -> EarlierPatientKeys.extractEvents(record, event), null)
+                .routeRecord(data, event, headerKey)
+                .parts()
+                .getFirst()
+                .keys();
+        Bytes hashedKey = Objects.requireNonNullElseGet(
+                headerKey,
+                () -> Bytes.fromUtf8(
+                        EarlierPatientKeys.findFirstEntityKey(event).orElse(call.caller())));
         return KeyedRecord.create(data, keys, hashedKey, null);
     }
 
@@ -95,6 +131,7 @@ public final class AppendEndpoints {
             throw new HttpError(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(body.length()));
         }
+        Entry.checkLength(body.length());
         return body;
     }
 }

@@ -76,15 +76,13 @@ public final class Appender {
         return failures;
     }
 
-    BatchParser.StorageLimits getStorageLimits() {
-        return new BatchParser.StorageLimits(
-                Math.min(MAX_COPIED_BYTES, spool.getMaxBytes()),
-                files.settings().plaintext());
-    }
-
-    /** Reads the disk. */
-    boolean isStored(Idempotency identity) {
-        return spool.hasRequest(identity);
+    BatchParser.Context createParserContext(Call call) {
+        return new BatchParser.Context(
+                new Batch.StorageLimits(
+                        Math.min(MAX_COPIED_BYTES, spool.getMaxBytes()),
+                        files.settings().plaintext()),
+                files.callers().findFhirServer(call.caller()),
+                spool::hasRequest);
     }
 
     /** Returns the receipt of each of the record's entries. */
@@ -104,7 +102,7 @@ public final class Appender {
      * Completes once every entry is saved, with the receipt of each record's first entry. The receipts are read from the
      * disk as they are iterated.
      */
-    CompletableFuture<Iterator<Receipt>> appendBatch(Call call, BatchParser.Batch batch, ParserVersion version) {
+    CompletableFuture<Iterator<Receipt>> appendBatch(Call call, Batch batch, ParserVersion version) {
         Idempotency idempotency = computeIdempotency(call, batch.records());
         List<Spool.Group> notices = version == ParserVersion.CURRENT && call.hasValidRoutingKey()
                 ? createNotices(batch.unkeyedRecords(), idempotency)

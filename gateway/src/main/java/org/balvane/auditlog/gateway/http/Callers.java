@@ -12,12 +12,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySettings.Permission;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP callers and their tokens. A token arrives as a bearer token, or as the password of Basic authentication. */
 public final class Callers {
@@ -25,6 +27,8 @@ public final class Callers {
 
     /** Keyed by hash, so that the time of a lookup reveals nothing about a token. */
     private final Map<Hash, GatewaySettings.Caller> callersByTokenHash = new HashMap<>();
+
+    private final Map<String, @Nullable String> fhirServersByName = new HashMap<>();
 
     public Callers(Path settingsFile, List<GatewaySettings.Caller> callers) throws IOException {
         for (GatewaySettings.Caller caller : callers) {
@@ -37,7 +41,14 @@ public final class Callers {
             if (callersByTokenHash.put(Hash.compute(Bytes.fromUtf8(token)), caller) != null) {
                 throw new FormatException(file + ": another caller has the same token");
             }
+            fhirServersByName.put(caller.name(), PatientId.normalizeServer(caller.fhirBase()));
         }
+    }
+
+    /** Returns the server that the relative references of the caller {@code name} mean, or null. */
+    @Nullable
+    String findFhirServer(String name) {
+        return fhirServersByName.get(name);
     }
 
     /** Returns the name of the caller, who has one of {@code permissions}. */

@@ -254,7 +254,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
 
     private Reply finishFailure(Incoming request, Throwable failure) {
         HttpError error = convertFailure(HttpError.unwrap(failure));
-        Reply reply = error.toReply(request.request.uri().startsWith("/fhir/"));
+        Reply reply = error.toReply(request.request.uri().startsWith("/fhir"));
         if (request.isPost() && !request.caller.isEmpty() && !error.isTemporary()) {
             problems.recordProblem(request.caller, reply.status().code(), String.valueOf(error.getMessage()));
         }

@@ -1,14 +1,16 @@
 package org.balvane.auditlog.gateway.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.balvane.auditlog.client.event.AuditEvent;
+import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.receipt.Receipt;
-import tools.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -17,43 +19,74 @@ import tools.jackson.databind.node.ObjectNode;
 final class Fhir {
     static final String MEDIA_TYPE = "application/fhir+json;charset=utf-8";
 
+    static final String CONDITIONAL_CREATE_PROBLEM =
+            "is not supported, because it needs a FHIR search; give the event an id, or send "
+                    + Appender.IDEMPOTENCY_KEY + ", to make a retry safe";
+
     private static final String RECEIPT_EXTENSION = "urn:balvane:auditlog:receipt";
 
     private Fhir() {}
 
-    static JsonNode parseAuditEvent(Bytes data) {
-        JsonNode resource = JsonRecords.parse(data);
-        if (!resource.path("resourceType").asString("").equals("AuditEvent")) {
-            throw new FormatException("expected a JSON object whose resourceType is AuditEvent");
-        }
-        return resource;
+    /** Returns the {@code resourceType} of the well-formed JSON {@code data}, or the empty string. */
+    static String readResourceType(Bytes data) {
+        return readText(data, "resourceType");
     }
 
-    /** Returns whether {@code value} is an AuditEvent or holds one at any depth, as a Bundle or a shipper's envelope does. */
-    static boolean holdsAuditEvents(JsonNode value) {
-        return value.findValues("resourceType").stream()
-                .anyMatch(type -> type.asString("").equals("AuditEvent"));
+    /** Returns the value of the property {@code name} of {@code object}, or the empty string unless it is a scalar. */
+    static String readText(@Nullable Bytes object, String name) {
+        Bytes value = object == null ? null : JsonRecords.findProperty(object, name);
+        return value == null
+                        || MalformedJsonSplitter.startsWith(value, '{')
+                        || MalformedJsonSplitter.startsWith(value, '[')
+                ? ""
+                : JsonRecords.parse(value).asString("");
+    }
+
+    /** Returns the only event of the stored {@code data}, without a Bundle or envelope around it, or null unless it is FHIR's. */
+    static @Nullable Bytes findAuditEvent(Bytes data) {
+        List<AuditEvent> events = EventExtractor.extractEvents(data).events();
+        if (events.size() != 1
+                || !MalformedJsonSplitter.startsWith(events.getFirst().resource(), '{')) {
+            return null;
+        }
+        Bytes resource = events.getFirst().resource();
+        // An event that was posted alone keeps the white space and byte order mark around it.
+        return data.toUtf8().replaceFirst("^\\uFEFF", "").strip().equals(resource.toUtf8()) ? data : resource;
+    }
+
+    /** Returns the reference to the event with {@code receipt}, relative to the base of the FHIR API. */
+    static String formatLocation(Receipt receipt) {
+        return "AuditEvent/" + receipt.getShard() + "-" + receipt.index();
     }
 
     static Reply createSuccess(List<Receipt> receipts, ReceiptWriter receiptWriter) {
-        return Reply.create(HttpResponseStatus.CREATED, MEDIA_TYPE, output -> {
-            ObjectNode outcome = createOutcome("information", "informational", "saved");
-            ArrayNode extensions = outcome.putArray("extension");
-            for (Receipt receipt : receipts) {
-                ByteArrayOutputStream line = new ByteArrayOutputStream();
-                receiptWriter.writeLine(receipt, line);
-                extensions
-                        .addObject()
-                        .put("url", RECEIPT_EXTENSION)
-                        .put(
-                                "valueString",
-                                line.toString(StandardCharsets.UTF_8).strip());
-            }
-            output.write((outcome + "\n").getBytes(StandardCharsets.UTF_8));
-        });
+        return Reply.create(
+                        HttpResponseStatus.CREATED,
+                        MEDIA_TYPE,
+                        output -> output.write((createSuccessOutcome(receipts, receiptWriter) + "\n")
+                                .getBytes(StandardCharsets.UTF_8)))
+                .withHeader(HttpHeaderNames.LOCATION, "/fhir/" + formatLocation(receipts.getFirst()));
+    }
+
+    static ObjectNode createSuccessOutcome(List<Receipt> receipts, ReceiptWriter receiptWriter) {
+        ObjectNode outcome = createOutcome("information", "informational", "saved");
+        ArrayNode extensions = outcome.putArray("extension");
+        for (Receipt receipt : receipts) {
+            ByteArrayOutputStream line = new ByteArrayOutputStream();
+            receiptWriter.writeLine(receipt, line);
+            extensions
+                    .addObject()
+                    .put("url", RECEIPT_EXTENSION)
+                    .put("valueString", line.toString(StandardCharsets.UTF_8).strip());
+        }
+        return outcome;
     }
 
     static Reply createError(HttpResponseStatus status, String detail) {
+        return Reply.createText(status, MEDIA_TYPE, createErrorOutcome(status, detail) + "\n");
+    }
+
+    static ObjectNode createErrorOutcome(HttpResponseStatus status, String detail) {
         String code = switch (status.code()) {
             case 401 -> "login";
             case 403 -> "forbidden";
@@ -64,7 +97,7 @@ final class Fhir {
             case 503 -> "transient";
             default -> "invalid";
         };
-        return Reply.createText(status, MEDIA_TYPE, createOutcome("error", code, detail) + "\n");
+        return createOutcome("error", code, detail);
     }
 
     private static ObjectNode createOutcome(String severity, String code, String diagnostics) {

@@ -7,7 +7,7 @@ package org.balvane.auditlog.gateway.http;
 enum ParserVersion {
     /** Release 0.2.0: each line is a record with one key, and only a comma separates CSV fields. */
     SINGLE_KEY,
-    /** Splits only valid arrays, parses no oversize record, and knows fewer patient references. */
-    MULTIPLE_KEYS,
+    /** Release 71dec37a: no record is split into its events, and only JSON has the patients of {@link EarlierPatientKeys}. */
+    UNSPLIT,
     CURRENT
 }

@@ -54,10 +54,8 @@ public final class ReadEndpoints {
     }
 
     Reply readAuditEvent(Call call) throws InterruptedException {
-        Bytes content = fetchContent(call);
-        try {
-            Fhir.parseAuditEvent(content);
-        } catch (FormatException e) {
+        Bytes content = Fhir.findAuditEvent(fetchContent(call));
+        if (content == null) {
             throw new HttpError(HttpResponseStatus.NOT_FOUND, "the entry is not an AuditEvent");
         }
         return createContentReply(Fhir.MEDIA_TYPE, content);

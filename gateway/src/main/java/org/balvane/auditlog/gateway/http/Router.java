@@ -58,6 +58,7 @@ public final class Router {
                 "id_pointer",
                 "record_pointer",
                 "on_invalid");
+        addPostRoute("/fhir/?", append, appends::appendFhirBatch, "_format", "_pretty");
         addPostRoute("/fhir/AuditEvent", append, appends::appendAuditEvent, "_format", "_pretty");
         addGetRoute("/fhir/AuditEvent/" + SHARD + "-" + INDEX, read, reads::readAuditEvent, "_format", "_pretty");
         addGetRoute(

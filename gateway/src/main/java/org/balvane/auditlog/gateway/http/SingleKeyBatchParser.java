@@ -19,11 +19,11 @@ final class SingleKeyBatchParser {
         String pointer = call.findParameter("key_pointer");
         boolean isJson = !call.getMediaType().startsWith("text/");
         RecordReader reader = call.getMediaType().equals("text/csv")
-                ? BatchParser.createReader(maskSeparators(body), RecordFormat.CSV)
-                : BatchParser.createReader(body, RecordFormat.LINES);
+                ? BatchSplitter.createReader(maskSeparators(body), RecordFormat.CSV)
+                : BatchSplitter.createReader(body, RecordFormat.LINES);
         List<KeyedRecord> records = new ArrayList<>();
-        for (InputRecord line = BatchParser.readLine(reader); line != null; line = BatchParser.readLine(reader)) {
-            FormatException.checkRange("record count", records.size(), 0, BatchParser.MAX_ENTRY_COUNT);
+        for (InputRecord line = BatchSplitter.readLine(reader); line != null; line = BatchSplitter.readLine(reader)) {
+            FormatException.checkRange("record count", records.size(), 0, Batch.MAX_ENTRY_COUNT);
             Bytes data = body.slice((int) line.offset(), line.requireData().length());
             Bytes key = call.getDefaultKey();
             if (isJson) {

@@ -178,7 +178,8 @@ final class RecordSpooler {
                 }
                 unterminatedFingerprint = 0;
             }
-            byteCount += record.length() + (long) entryCount * RECORD_OVERHEAD_BYTES;
+            byteCount = Math.max(
+                    batch.getByteCount(), byteCount + record.length() + (long) entryCount * RECORD_OVERHEAD_BYTES);
         }
         long offset = reader.getOffset();
         long line = reader.getLine();
@@ -259,7 +260,7 @@ final class RecordSpooler {
         }
         Bytes key = Bytes.fromUtf8(source.name());
         for (Bytes part : parts) {
-            batch.addRecord(key, part);
+            batch.addRecord(key, part, source.createRouter());
         }
         return parts.size();
     }

@@ -5,19 +5,33 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.format.json.UnkeyedNotice;
+import org.balvane.auditlog.gateway.RecordRouter;
+import org.balvane.auditlog.gateway.RecordRouter.Part;
+import org.balvane.auditlog.gateway.RecordRouter.Routing;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Records, gap entries and cursors of one source that enter the spool in one atomic write. */
 final class SourceBatch {
     private static final Logger LOG = LoggerFactory.getLogger(SourceBatch.class);
+
+    /** Bounds the copies of records for further routing keys, so that a batch fits the smallest spool. */
+    private static final long MAX_BYTES = 5 << 20;
+
+    private static final int MAX_ENVELOPE_BYTES = Limits.MAX_SEALED_ENTRY_BYTES - Limits.MAX_ENTRY_BYTES;
 
     private record Gap(GapNotice notice, String detail) {}
 
@@ -26,6 +40,9 @@ final class SourceBatch {
     private final List<Entry> entries = new ArrayList<>();
     private final List<Gap> gaps = new ArrayList<>();
     private final Map<Bytes, Bytes> cursors = new HashMap<>();
+    private int recordCount;
+    private long byteCount;
+    private boolean hasUnkeyedNotices;
 
     SourceBatch(SourceContext context, String source) {
         this.context = context;
@@ -33,8 +50,60 @@ final class SourceBatch {
     }
 
     SourceBatch addRecord(Bytes key, Bytes data) throws InterruptedException {
-        entries.addAll(context.sealRecord(source, key, data));
+        return addRecord(key, data, RecordRouter.DEFAULT);
+    }
+
+    /** Adds an entry for each part of {@code data} and each of its routing keys. {@code key} is that of the source or sender. */
+    SourceBatch addRecord(Bytes key, Bytes data, RecordRouter router) throws InterruptedException {
+        recordCount++;
+        Routing routing = router.routeRecord(
+                data, router.keyPointer() == null ? MissingNode.getInstance() : parseRecord(data), key);
+        routing.missingKeys().forEach(this::reportMissingKey);
+        long routedBytes = routing.parts().stream()
+                .mapToLong(part -> part.keys().size() * (part.content().getLength() + MAX_ENVELOPE_BYTES))
+                .sum();
+        if ((routedBytes > data.length() + MAX_ENVELOPE_BYTES && byteCount + routedBytes > MAX_BYTES)
+                || routing.parts().stream().anyMatch(part -> part.content().getLength() > Limits.MAX_ENTRY_BYTES)) {
+            reportMissingKey(
+                    "the copies for a record's routing keys exceed " + MAX_BYTES + " bytes or the limit of an entry");
+            addEntry(key, data);
+            return this;
+        }
+        for (Part part : routing.parts()) {
+            Bytes content = part.content().data();
+            for (Bytes partKey : part.keys()) {
+                addEntry(partKey, content);
+            }
+        }
         return this;
+    }
+
+    /** Returns an upper bound of the bytes of the records' entries. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    private void addEntry(Bytes key, Bytes data) throws InterruptedException {
+        entries.addAll(context.sealRecord(source, key, data));
+        byteCount += data.length() + MAX_ENVELOPE_BYTES;
+    }
+
+    private JsonNode parseRecord(Bytes data) {
+        try {
+            return JsonRecords.parse(data);
+        } catch (FormatException e) {
+            reportMissingKey("key_pointer needs JSON: " + e.getMessage());
+            return MissingNode.getInstance();
+        }
+    }
+
+    /** One notice in each shard qualifies a lookup's verdict for the whole batch. */
+    private void reportMissingKey(String cause) {
+        if (!hasUnkeyedNotices) {
+            hasUnkeyedNotices = true;
+            context.reportProblem(source, cause + "; the record is saved without some of its routing keys");
+            entries.addAll(UnkeyedNotice.createEntries(context.shardCount()));
+        }
     }
 
     /** Adds a gap entry from {@code fromMillis} until now. {@code detail} goes to the gateway's own log only. */
@@ -72,10 +141,10 @@ final class SourceBatch {
      * positions of the entries, or of the earlier batch's, once they are durable.
      */
     CompletableFuture<List<Position>> submitOnce(@Nullable Idempotency idempotency) throws InterruptedException {
-        CompletableFuture<List<Position>> positions = entries.size() == gaps.size()
+        CompletableFuture<List<Position>> positions = recordCount == 0
                 ? context.spool().putReserved(entries, cursors, idempotency)
                 : context.spool().put(entries, cursors, idempotency);
-        context.metrics().recordSourceRecords(source, entries.size() - gaps.size());
+        context.metrics().recordSourceRecords(source, recordCount);
         for (Gap gap : gaps) {
             context.metrics().recordGap(gap.notice());
             LOG.warn("Gap in {} ({})", gap.notice(), gap.detail());

@@ -22,7 +22,8 @@ record SourceContext(
         GatewayMetrics metrics,
         LastingProblems problems,
         InodeWatcher inodeWatcher,
-        Duration newlineTimeout) {
+        Duration newlineTimeout,
+        int shardCount) {
     private static final Logger LOG = LoggerFactory.getLogger(SourceContext.class);
     private static final Duration SEALING_RETRY_DELAY = Duration.ofSeconds(1);
 

@@ -44,7 +44,8 @@ public final class Sources {
                 metrics,
                 new LastingProblems(files.getDataDirectory(), metrics),
                 new InodeWatcher(supervisor, System::nanoTime),
-                Duration.ofSeconds(settings.newlineTimeoutSeconds()));
+                Duration.ofSeconds(settings.newlineTimeoutSeconds()),
+                files.client().getConfigurations().getNewest().shardCount());
         directoryWatcher = new DirectoryWatcher(supervisor);
         // An alert must also see a gap that was appended just before a crash.
         CursorKind.LAST_GAP.scanRows(

@@ -28,15 +28,6 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
         return fromEncoded(new Encoder().writeString("").write(keyHash).write(Hash.compute(data)));
     }
 
-    /** Like {@link #computeSuccessor}, for a record that this one follows. */
-    public Idempotency computePredecessor(Bytes data) {
-        return fromEncoded(new Encoder()
-                .writeString("")
-                .writeString("before")
-                .write(keyHash)
-                .write(Hash.compute(data)));
-    }
-
     /** Identifies the entry that stores this record under {@code routingKey}. */
     public Idempotency computeForKey(Bytes routingKey) {
         return fromEncoded(

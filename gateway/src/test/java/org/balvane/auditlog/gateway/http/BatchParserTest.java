@@ -12,11 +12,14 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.gateway.store.Idempotency;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,12 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Bodies are written in Latin-1, with apostrophes for quotes. */
 final class BatchParserTest {
     private static final String SAVING_QUERY = "id_pointer=/id&key_pointer=/p&on_invalid=save";
-    private static final BatchParser.StorageLimits LIMITS = new BatchParser.StorageLimits(1 << 20, true);
+    private static final Batch.StorageLimits LIMITS = new Batch.StorageLimits(1 << 20, true);
 
     @ParameterizedTest
     @ValueSource(strings = {Reply.JSON, Reply.NDJSON})
     void keepsTheKeysOfTheValidElementsOfAMalformedArray(String type) {
-        BatchParser.Batch batch = parseBatch(
+        Batch batch = parseBatch(
                 SAVING_QUERY, type, "[{'id':1,'p':'a','x':'\\'],'}, {'p':'Müller'} ,{'id':2,'p':'b'},{'p':'cut");
 
         assertThat(listKeys(batch)).containsExactly("a", "caller", "b", "caller");
@@ -78,8 +81,7 @@ final class BatchParserTest {
 
     @Test
     void keepsTheKeyAndIdOfAnOversizeRecord() {
-        BatchParser.Batch batch =
-                parseBatch(SAVING_QUERY, Reply.NDJSON, "{'id':1,'p':'a','x':'" + "x".repeat(300_000) + "'}");
+        Batch batch = parseBatch(SAVING_QUERY, Reply.NDJSON, "{'id':1,'p':'a','x':'" + "x".repeat(300_000) + "'}");
 
         assertThat(listKeys(batch)).containsExactly("a", "a");
         assertThat(batch.records())
@@ -91,7 +93,7 @@ final class BatchParserTest {
 
     @Test
     void selectsTheKeysOfAWrappedLineOrReportsItAsUnkeyed() {
-        BatchParser.Batch batch = parseBatch(SAVING_QUERY + "&record_pointer=/line", Reply.NDJSON, """
+        Batch batch = parseBatch(SAVING_QUERY + "&record_pointer=/line", Reply.NDJSON, """
                 {'id':1,'line':'\\ufeff{\\'p\\':[\\'a\\',20270109000000000017]}'}
                 {'id':2,'line':'{\\'p\\':\\'cut'}
                 {'id':3}
@@ -103,17 +105,54 @@ final class BatchParserTest {
     }
 
     @Test
-    void identifiesLeadingRecordsByTheFirstId() {
-        List<KeyedRecord> first =
-                parseBatch(SAVING_QUERY, Reply.NDJSON, "x\nx\n{'id':1}").records();
-        List<KeyedRecord> second =
-                parseBatch(SAVING_QUERY, Reply.NDJSON, "x\nx\n{'id':2}").records();
+    void identifiesOnlyRecordsWithAnId() {
+        assertThat(parseBatch(SAVING_QUERY, Reply.NDJSON, "x\n{'id':1}\nx").records())
+                .map(record -> record.identity() != null)
+                .containsExactly(false, true, false);
+    }
 
-        assertThat(List.of(first, second))
-                .flatMap(records -> records)
+    @Test
+    void splitsAnOversizeBundleAndIdentifiesEachEvent() {
+        Batch batch = parseBatch("id_pointer=/id", Reply.JSON, createBundle(300, "'x':'" + "x".repeat(1000) + "',"));
+
+        assertThat(listKeys(batch)).hasSize(300).startsWith("Patient/0", "Patient/1");
+        assertThat(batch.records())
                 .map(KeyedRecord::identity)
                 .doesNotContainNull()
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void appliesTheKeyPointerToEachEventOfABundle() {
+        assertThat(listKeys(parseBatch("key_pointer=/ward", Reply.JSON, createBundle(2, "'ward':'w',"))))
+                .containsExactly("w", "Patient/0", "w", "Patient/1");
+        assertThat(listKeys(
+                        parseBatch("key_pointer=/entry/resource/patient/reference", Reply.JSON, createBundle(2, ""))))
+                .containsExactly("Patient/0", "Patient/1");
+        assertThatThrownBy(() -> parseBatch("key_pointer=/id", Reply.JSON, createBundle(2, "")))
+                .hasMessageContaining("must select in each event");
+    }
+
+    @Test
+    void doesNotSplitABundleThatIsStoredWhole() {
+        Bytes bundle = Bytes.fromUtf8(createBundle(2, "").replace('\'', '"'));
+        Idempotency stored = Idempotency.computeForRecord("caller", bundle).computeForKey(Bytes.fromUtf8("Patient/0"));
+
+        assertThat(parseBatch("id_pointer=/id", Reply.JSON, bundle.toByteArray(), stored::equals)
+                        .records())
+                .singleElement()
+                .satisfies(record -> assertThat(
+                                record.identifyEntry(record.entries().getFirst()))
+                        .isEqualTo(stored));
+    }
+
+    @Test
+    void savesATextRecordWhosePatientCannotBeAKey() {
+        Batch batch = parseBatch(
+                "", "text/plain", "{'resourceType':'AuditEvent','patient':{'reference':'" + "x".repeat(300) + "'}}");
+
+        assertThat(listKeys(batch)).containsExactly("caller");
+        assertThat(batch.unkeyedRecords()).hasSize(1);
     }
 
     @Test
@@ -132,7 +171,7 @@ final class BatchParserTest {
     void savesARecordWithTooManyCopiesUnderItsFirstKey() {
         String record = "{'id':1,'p':" + IntStream.range(0, 1000).boxed().toList() + "}";
 
-        BatchParser.Batch batch = parseBatch(SAVING_QUERY, Reply.NDJSON, record + "\n{'id':2,'p':['a','b']}");
+        Batch batch = parseBatch(SAVING_QUERY, Reply.NDJSON, record + "\n{'id':2,'p':['a','b']}");
 
         assertThat(listKeys(batch)).containsExactly("0", "a", "b");
         assertThat(batch.unkeyedRecords()).map(BatchParserTest::decodeData).containsExactly(record);
@@ -207,11 +246,15 @@ final class BatchParserTest {
                         error -> assertThat(error.isTemporary()).isFalse());
     }
 
-    private static BatchParser.Batch parseBatch(String query, String type, String body) {
+    private static Batch parseBatch(String query, String type, String body) {
         return parseBatch(query, type, body.replace('\'', '"').getBytes(StandardCharsets.ISO_8859_1));
     }
 
-    private static BatchParser.Batch parseBatch(String query, String type, byte[] content) {
+    private static Batch parseBatch(String query, String type, byte[] content) {
+        return parseBatch(query, type, content, _ -> false);
+    }
+
+    private static Batch parseBatch(String query, String type, byte[] content, Predicate<Idempotency> isStored) {
         MemoryBudget.Reservation reservation = createReservation();
         RequestBody body = new RequestBody(reservation);
         body.append(Unpooled.wrappedBuffer(content));
@@ -222,14 +265,21 @@ final class BatchParserTest {
                 Pattern.compile("").matcher(""),
                 body,
                 reservation);
-        return BatchParser.parse(call, ParserVersion.CURRENT, LIMITS, _ -> false);
+        return BatchParser.parse(call, ParserVersion.CURRENT, new BatchParser.Context(LIMITS, null, isStored));
+    }
+
+    private static String createBundle(int eventCount, String elements) {
+        return IntStream.range(0, eventCount)
+                .mapToObj(number -> "{'resource':{'resourceType':'AuditEvent'," + elements
+                        + "'patient':{'reference':'Patient/" + number + "'}}}")
+                .collect(Collectors.joining(",", "{'resourceType':'Bundle','id':'b','entry':[", "]}"));
     }
 
     private static MemoryBudget.Reservation createReservation() {
         return new MemoryBudget().openAccount(() -> {}).createReservation();
     }
 
-    private static List<String> listKeys(BatchParser.Batch batch) {
+    private static List<String> listKeys(Batch batch) {
         return batch.records().stream()
                 .flatMap(record -> record.entries().stream())
                 .map(entry -> entry.key().toUtf8())

@@ -91,7 +91,7 @@ final class AppenderIT {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SINGLE_KEY | [{"p":1},{"p":2}]
-            MULTIPLE_KEYS | {"resourceType":"AuditEvent","entity":[{"what":{"reference":"Patient/1/_search"}}]}
+            UNSPLIT | {"resourceType":"AuditEvent","entity":[{"query":"cGF0aWVudD0x"}],"n":1}
             """)
     void recognizesTheRetryOfARequestThatAnEarlierParserAccepted(ParserVersion version, String body) throws Exception {
         List<Entry> entries = List.of(new Entry(CALLER, Bytes.fromUtf8(body)));
@@ -153,11 +153,12 @@ final class AppenderIT {
 
     @Test
     void refusesAReusedIdempotencyKeyWithOtherRoutingKeys() throws Exception {
-        String event = "{\"resourceType\":\"AuditEvent\",\"patient\":{\"reference\":\"Patient/1\"}}";
-        // As text, the event is stored only under the caller's name.
+        String event = "{\"p\":[\"caller\",\"other\"]}";
         appendBatch(60, "text/plain", "reused", event);
+        HttpHeaders headers =
+                new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON).set(Appender.IDEMPOTENCY_KEY, "reused");
 
-        assertThatThrownBy(() -> appendBatch(60, Reply.NDJSON, "reused", event))
+        assertThatThrownBy(() -> appendBatch(60, headers, "/?key_pointer=/p", event))
                 .hasMessageContaining("used for other entries or routing keys");
     }
 

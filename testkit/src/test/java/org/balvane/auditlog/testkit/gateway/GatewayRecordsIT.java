@@ -188,7 +188,7 @@ class GatewayRecordsIT {
     }
 
     @Test
-    void savesRegroupedAndInvalidRecordsOnce() throws Exception {
+    void savesRegroupedRecordsOnceIfTheyHaveAnId() throws Exception {
         List<String> records = List.of(
                 "{\"id\":1}",
                 "{\"id\":2",
@@ -209,7 +209,8 @@ class GatewayRecordsIT {
                 .startsWith("4; first: line 2: invalid JSON");
         assertThat(String.join("", readReceiptedEntries(response)))
                 .isEqualTo(String.join("", records) + "{\"id\":3}{\"id\":1}");
-        assertThat(String.join("", gateway.readOwnEntries("regrouped"))).isEqualTo(String.join("", records));
+        assertThat(String.join("", gateway.readOwnEntries("regrouped")))
+                .isEqualTo(records.get(0) + records.get(1) + String.join("", records.subList(1, 7)) + records.get(5));
         expectProblem(postBatch("?id_pointer=/id", "{}"), 400, "line 1: id_pointer /id selects no");
     }
 

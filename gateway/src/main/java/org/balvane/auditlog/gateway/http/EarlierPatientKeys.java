@@ -8,30 +8,31 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.event.AuditEvent;
+import org.balvane.auditlog.client.event.Extraction;
+import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Limits;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 
-/** Finds the routing key of every patient that an AuditEvent of FHIR STU3, R4 or R5 names, in any of its elements. */
-final class FhirPatients {
+/**
+ * The patients that release 71dec37a found in a JSON record, which it never split. They are part of the hashes that it stored for
+ * retries, so this class must not change. It selects the keys of no new entry.
+ */
+final class EarlierPatientKeys {
     /** No request can hold more entries, so further keys would only take memory. */
-    private static final int MAX_KEY_COUNT = BatchParser.MAX_ENTRY_COUNT + 2;
+    private static final int MAX_KEY_COUNT = 100_002;
 
     /** A relative or absolute reference, with any segments after the id. Servers use ids that FHIR does not allow. */
     private static final Pattern LITERAL_REFERENCE =
             Pattern.compile("^(?:[^?#]*/)?(Patient/(?!_search|\\$|%24)[^/?#]+)");
 
-    private static final Pattern EARLIER_LITERAL_REFERENCE = Pattern.compile(
-            "^(?:[^?#]*/)?(Patient/(?!_search|\\$)[^/?#]+)(?:/_history(?:/[^/?#]+)?|/[$*A-Z][^/?#]*)?/?(?:$|[?#])");
-
     private static final Pattern VALID_REFERENCE =
             Pattern.compile("(?:^|/)(Patient/[A-Za-z0-9.-]{1,64})(?:/_history/[^/]+)?$");
 
     private static final Pattern CONDITIONAL_REFERENCE = Pattern.compile("(?:^|/)Patient(?:/[^/?#]*)?/?\\?");
-
-    private static final Pattern EARLIER_CONDITIONAL_REFERENCE = Pattern.compile("(?:^|/)Patient(?:/|/_search)?\\?");
 
     /** In a search value, a comma separates alternatives unless a backslash escapes it. */
     private static final Pattern SEARCH_ALTERNATIVE = Pattern.compile("(?:\\\\.|[^,])++");
@@ -44,18 +45,20 @@ final class FhirPatients {
     private static final Pattern INVALID_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
 
     private final Set<String> keys = new LinkedHashSet<>();
-    private final boolean isCurrent;
 
-    private FhirPatients(ParserVersion version) {
-        isCurrent = version == ParserVersion.CURRENT;
-    }
+    private EarlierPatientKeys() {}
 
-    /** Returns distinct keys, starting with that of {@link #findFirstEntityKey}. */
-    static List<String> findKeys(JsonNode event, ParserVersion version) {
-        FhirPatients patients = new FhirPatients(version);
-        findFirstEntityKey(event).ifPresent(patients::addKey);
-        patients.visitElement("", event);
-        return List.copyOf(patients.keys);
+    /** Returns all of {@code record} as one event, with the patients of {@code value}, which is its tree or that of the text that it wraps. */
+    static Extraction extractEvents(Bytes record, JsonNode value) {
+        EarlierPatientKeys patients = new EarlierPatientKeys();
+        if (value.findValues("resourceType").stream()
+                .anyMatch(type -> type.asString("").equals("AuditEvent"))) {
+            findFirstEntityKey(value).ifPresent(patients::addKey);
+            patients.visitElement("", value);
+        }
+        List<PatientId> ids =
+                patients.keys.stream().map(key -> new PatientId(key, null)).toList();
+        return new Extraction(List.of(new AuditEvent(List.of(record), record, null, null, ids)), List.of(), true);
     }
 
     /** Returns {@code Patient/ID} of the first entity that refers to a patient by a valid id. */
@@ -76,14 +79,13 @@ final class FhirPatients {
     }
 
     private void readObject(String name, JsonNode element) {
-        if (isCurrent
-                && element.has("fullUrl")
+        if (element.has("fullUrl")
                 && selectTexts(element, "/resource/resourceType").anyMatch("Patient"::equals)) {
             selectTexts(element, "/fullUrl").forEach(this::addUrl);
         }
         if (selectTexts(element, "/resourceType").anyMatch("Patient"::equals)) {
             // The id of a contained resource has no meaning outside the event.
-            if (isCurrent && !name.equals("contained")) {
+            if (!name.equals("contained")) {
                 selectTexts(element, "/id").forEach(id -> addKey("Patient/" + id));
             }
             addIdentifiers(element);
@@ -99,11 +101,10 @@ final class FhirPatients {
     }
 
     private boolean refersToPatient(JsonNode reference) {
-        Pattern conditional = isCurrent ? CONDITIONAL_REFERENCE : EARLIER_CONDITIONAL_REFERENCE;
         return selectTexts(reference, "/type").anyMatch(type -> type.equals("Patient") || type.endsWith("/Patient"))
                 || selectTexts(reference, "/reference")
                         .anyMatch(url -> !parseLiteralKeys(url).isEmpty()
-                                || conditional.matcher(url).find());
+                                || CONDITIONAL_REFERENCE.matcher(url).find());
     }
 
     private void addReference(JsonNode reference) {
@@ -126,21 +127,19 @@ final class FhirPatients {
 
     /** An id with percent-encoding has both readings. */
     private List<String> parseLiteralKeys(String url) {
-        Pattern literal = isCurrent ? LITERAL_REFERENCE : EARLIER_LITERAL_REFERENCE;
-        Matcher encoded = literal.matcher(url);
+        Matcher encoded = LITERAL_REFERENCE.matcher(url);
         if (encoded.find()) {
             String key = encoded.group(1);
-            return isCurrent ? List.of(key, createDecoder(key).path()) : List.of(key);
+            return List.of(key, createDecoder(key).path());
         }
-        Matcher decoded = literal.matcher(isCurrent ? createDecoder(url).path() : url);
+        Matcher decoded = LITERAL_REFERENCE.matcher(createDecoder(url).path());
         return decoded.find() ? List.of(decoded.group(1)) : List.of();
     }
 
     private List<String> parseSearchKeys(String url) {
         try {
             return Stream.concat(
-                            parseSearchValues(url, "_id")
-                                    .map(id -> isCurrent && id.startsWith("Patient/") ? id : "Patient/" + id),
+                            parseSearchValues(url, "_id").map(id -> id.startsWith("Patient/") ? id : "Patient/" + id),
                             parseSearchValues(url, "identifier")
                                     .map(token -> token.startsWith("|") ? token.substring(1) : token))
                     .distinct()
@@ -162,7 +161,7 @@ final class FhirPatients {
     /** A semicolon, and a percent sign that starts no escape, are ordinary characters. */
     private QueryStringDecoder createDecoder(String url) {
         return new QueryStringDecoder(
-                isCurrent ? INVALID_ESCAPE.matcher(url).replaceAll("%25").replace(";", "%3B") : url);
+                INVALID_ESCAPE.matcher(url).replaceAll("%25").replace(";", "%3B"));
     }
 
     /** Adds identifiers in the syntax of a FHIR search token. */

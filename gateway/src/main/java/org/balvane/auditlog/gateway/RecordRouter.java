@@ -1,0 +1,129 @@
+package org.balvane.auditlog.gateway;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.event.AuditEvent;
+import org.balvane.auditlog.client.event.EventExtractor;
+import org.balvane.auditlog.client.event.Extraction;
+import org.balvane.auditlog.client.input.JsonRecords;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Selects the routing keys of every record that the gateway stores, from HTTP, files and syslog, and splits a record that holds
+ * several events. Thread-safe.
+ *
+ * @param keyPointer selects further keys in JSON, or null
+ */
+public record RecordRouter(
+        Function<Bytes, Extraction> extractor, @Nullable JsonPointer keyPointer) {
+    public static final RecordRouter DEFAULT = create(null, null);
+
+    /**
+     * A record, or one of the parts into which it is split.
+     *
+     * @param keys distinct: those of {@code keyPointer} or else the sender's, then the patients. It may be empty
+     * @param senderKey the first key that {@code keyPointer} selects, or else the sender's, or null
+     */
+    public record Part(
+            AuditEvent content, List<Bytes> keys, @Nullable Bytes senderKey) {}
+
+    /**
+     * The result for one record.
+     *
+     * @param missingKeys why the record may have keys that no part has. No element quotes the record
+     */
+    public record Routing(List<Part> parts, List<String> missingKeys) {}
+
+    /** {@code fhirServer} is the normalized server that relative references mean, or null. */
+    public static RecordRouter create(@Nullable JsonPointer keyPointer, @Nullable String fhirServer) {
+        return new RecordRouter(record -> EventExtractor.extractEvents(record, fhirServer), keyPointer);
+    }
+
+    /**
+     * Routes {@code record}.
+     *
+     * @param value the tree in which {@code keyPointer} selects, or a missing node
+     * @param senderKey the key that the request or source gives all its records, or null
+     */
+    public Routing routeRecord(Bytes record, JsonNode value, @Nullable Bytes senderKey) {
+        Extraction extraction = extractor.apply(record);
+        List<AuditEvent> contents = extraction.events().isEmpty()
+                ? List.of(new AuditEvent(List.of(record), record, null, null, List.of()))
+                : Stream.concat(extraction.events().stream(), extraction.remainders().stream())
+                        .toList();
+        Set<String> missingKeys = new LinkedHashSet<>();
+        List<Bytes> recordKeys = selectKeys(value, missingKeys::add);
+        Set<Bytes> unusedKeys = new HashSet<>(recordKeys);
+        List<Part> parts = new ArrayList<>(contents.size());
+        for (AuditEvent content : contents) {
+            // A key that belongs to one of several events must not show the others.
+            List<Bytes> keys = keyPointer == null || extraction.events().size() < 2
+                    ? new ArrayList<>(recordKeys)
+                    : selectKeysOfPart(content, missingKeys::add);
+            if (keys.isEmpty() && senderKey != null) {
+                keys.add(senderKey);
+            }
+            Bytes firstKey = keys.isEmpty() ? null : keys.getFirst();
+            content.patients().forEach(patient -> addKey(keys, patient.key(), missingKeys::add));
+            keys.forEach(unusedKeys::remove);
+            parts.add(new Part(content, keys.size() < 2 ? keys : List.copyOf(new LinkedHashSet<>(keys)), firstKey));
+        }
+        if (!unusedKeys.isEmpty()) {
+            missingKeys.add(
+                    "the record is split into its events, so key_pointer " + keyPointer + " must select in each event");
+        }
+        return new Routing(parts, List.copyOf(missingKeys));
+    }
+
+    private List<Bytes> selectKeysOfPart(AuditEvent content, Consumer<String> missingKeys) {
+        JsonNode value;
+        try {
+            value = JsonRecords.parse(content.resource().length() == 0 ? content.data() : content.resource());
+        } catch (FormatException _) {
+            return new ArrayList<>();
+        }
+        return selectKeys(value, missingKeys);
+    }
+
+    private List<Bytes> selectKeys(JsonNode value, Consumer<String> missingKeys) {
+        List<Bytes> keys = new ArrayList<>(1);
+        if (keyPointer == null) {
+            return keys;
+        }
+        for (JsonNode field : JsonRecords.selectValues(value, keyPointer)) {
+            if (!field.isString() && !field.isIntegralNumber()) {
+                missingKeys.accept(
+                        "key_pointer selects an object, a Boolean or a decimal number; expected a string or an integer");
+            } else if (!field.asString().isEmpty()) {
+                addKey(keys, field.asString(), missingKeys);
+                // HTTP removes the white space around a header's value, so a lookup can name only this form.
+                String trimmed = field.asString().trim();
+                if (!trimmed.isEmpty() && !trimmed.equals(field.asString())) {
+                    addKey(keys, trimmed, missingKeys);
+                }
+            }
+        }
+        return keys;
+    }
+
+    private static void addKey(List<Bytes> keys, String text, Consumer<String> missingKeys) {
+        try {
+            Bytes key = JsonRecords.encodeKey(text);
+            FormatException.checkRange("key length in bytes", key.length(), 0, Limits.MAX_KEY_BYTES);
+            keys.add(key);
+        } catch (FormatException e) {
+            missingKeys.accept(String.valueOf(e.getMessage()));
+        }
+    }
+}
