@@ -286,26 +286,6 @@ public final class AuditLogClient implements AutoCloseable {
         return receipts;
     }
 
-    /**
-     * Returns whether a node claims to know the index of the entry of {@code producer} at {@code sequence}, without which it can give
-     * no receipt. As with {@link #findReceipts}, the caller must know that the log holds that entry.
-     *
-     * @throws PrunedException if the nodes that answer lack the index, but another may have it
-     */
-    public boolean isEntryIndexed(int shard, ProducerId producer, long sequence)
-            throws IOException, VerificationException, InterruptedException {
-        Request request = new Request.FindLeaf(VerifiedState.getTreeSize(fetchCheckpoint(shard)), producer, sequence);
-        try (QuerySession session = new QuerySession(getShard(shard), null)) {
-            var _ = session.run(connection -> session.await(connection.call(request, Response.LeafIndex.class)));
-            return true;
-        } catch (PrunedException e) {
-            if (!e.isUnanimous()) {
-                throw e;
-            }
-            return false;
-        }
-    }
-
     /** Returns the entry of {@code producer} at {@code sequence}. As with {@link #findReceipts}, the caller must know that the log holds it. */
     public LogEntry findEntry(int shard, ProducerId producer, long sequence)
             throws IOException, VerificationException, InterruptedException {

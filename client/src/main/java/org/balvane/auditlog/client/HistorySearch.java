@@ -35,13 +35,9 @@ final class HistorySearch {
         }
         untriedMembers = MemberSet.ofAll(shard.getMemberCount()).subtract(lackingMembers);
         if (untriedMembers.size() <= shard.getFaultLimit()) {
-            throw new PrunedException(
-                    "no node of shard " + shard.getShard() + " serves that part of the log"
-                            + (untriedMembers.size() == 0
-                                    ? ""
-                                    : ", though members " + untriedMembers + " gave no valid answer")
-                            + " (" + firstRefusal + ")",
-                    untriedMembers.size() == 0);
+            throw new PrunedException("no node of shard " + shard.getShard() + " serves that part of the log"
+                    + (untriedMembers.size() == 0 ? "" : ", though members " + untriedMembers + " gave no valid answer")
+                    + " (" + firstRefusal + ")");
         }
     }
 }

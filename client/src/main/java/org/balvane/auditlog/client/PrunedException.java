@@ -6,19 +6,7 @@ import java.io.IOException;
 public final class PrunedException extends IOException {
     private static final long serialVersionUID = 1;
 
-    private final boolean isUnanimous;
-
     PrunedException(String message) {
-        this(message, false);
-    }
-
-    PrunedException(String message, boolean isUnanimous) {
         super(message);
-        this.isUnanimous = isUnanimous;
-    }
-
-    /** Returns whether every member of the shard said that it lacks the part. */
-    boolean isUnanimous() {
-        return isUnanimous;
     }
 }

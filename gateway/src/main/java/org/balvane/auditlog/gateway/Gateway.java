@@ -2,19 +2,18 @@ package org.balvane.auditlog.gateway;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ClientRuntime;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
 import org.balvane.auditlog.gateway.http.Appender;
 import org.balvane.auditlog.gateway.http.HttpListener;
@@ -24,11 +23,14 @@ import org.balvane.auditlog.gateway.http.ReceiptWriter;
 import org.balvane.auditlog.gateway.http.Router;
 import org.balvane.auditlog.gateway.http.StatusPage;
 import org.balvane.auditlog.gateway.source.Sources;
+import org.balvane.auditlog.gateway.store.ContinuityCheck;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
-import org.balvane.auditlog.gateway.store.ForeignEntrySearch;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.store.StoreContext;
+import org.balvane.auditlog.gateway.store.StoreGaps;
+import org.balvane.auditlog.gateway.store.StoreOrigin;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,9 +53,7 @@ public final class Gateway {
 
     private Gateway(GatewayFiles files) throws IOException, InterruptedException {
         GatewaySettings settings = files.settings();
-        AtomicFiles.createDirectories(
-                files.getDataDirectory(),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        StoreOrigin.createDirectory(files.getDataDirectory());
         database = new Database(
                 files.getDataDirectory().resolve("database"),
                 files.client().getConfigurations().getGenesisHash());
@@ -81,26 +81,21 @@ public final class Gateway {
                 files.getDataDirectory().resolve("credentials"),
                 spoolClient,
                 Set.of(requestStream.getId(), sourceStream.getId()));
+        StoreGaps storeGaps = new StoreGaps(database);
+        ContinuityCheck continuity = new ContinuityCheck(
+                database,
+                spoolClient,
+                earlierProducers,
+                storeGaps,
+                StoreOrigin.load(files.getDataDirectory(), database, settings.storeId()));
+        StoreContext store = new StoreContext(database, receipts, spoolClient, earlierProducers, continuity, storeGaps);
         Spool requestSpool = new Spool(
-                database,
-                receipts,
-                REQUEST_SPOOL,
-                spoolClient,
-                requestStream,
-                earlierProducers,
-                shardCount,
-                Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
-                supervisor);
-        Spool sourceSpool = new Spool(
-                database,
-                receipts,
-                SOURCE_SPOOL,
-                spoolClient,
-                sourceStream,
-                earlierProducers,
-                shardCount,
-                settings.spoolBytes(),
-                supervisor);
+                store, REQUEST_SPOOL, requestStream, Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()), supervisor);
+        Spool sourceSpool = new Spool(store, SOURCE_SPOOL, sourceStream, settings.spoolBytes(), supervisor);
+        IntStream.range(0, shardCount)
+                .forEach(shard -> supervisor.start(
+                        "continuity-" + shard,
+                        () -> continuity.checkForever(shard, sourceStream, settings.hasUnconfirmedInput())));
         earlierProducers.deleteUnusedCredentials();
         GatewayMetrics metrics =
                 new GatewayMetrics(files, receipts, Map.of("http", requestSpool, "sources", sourceSpool));
@@ -108,16 +103,11 @@ public final class Gateway {
                 "hedges",
                 "Times that late bundles were sent to a second node",
                 () -> client.getHedgeCount() + spoolClient.getHedgeCount());
-        sources = new Sources(
-                files,
-                sourceSpool,
-                database.getPreviousWriteMillis(),
-                new ForeignEntrySearch(spoolClient, sourceStream, receipts, earlierProducers),
-                metrics,
-                supervisor);
-        supervisor.start("discontinuity", () -> {
-            database.waitForDiscontinuity();
-            sources.reportLostStore();
+        sources = new Sources(files, sourceSpool, database.getPreviousWriteMillis(), metrics, supervisor);
+        supervisor.start("store-gaps", () -> {
+            while (true) {
+                sources.reportStoreGap(storeGaps.takeGap());
+            }
         });
 
         ReceiptWriter receiptWriter = new ReceiptWriter(configurations::getChain);

@@ -16,10 +16,12 @@ import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
 import tools.jackson.core.JsonPointer;
+import org.balvane.auditlog.gateway.store.StoreTag;
 
 /**
  * The content of gateway.toml, which docs/gateway.md describes. Paths are relative to that file.
  *
+ * @param storeId names the data directory that {@code gateway init} created, so that the log shows its loss; 0 for none
  * @param stream the first of the two producer streams that the spools use; 0 selects the default
  * @param newlineTimeoutSeconds how long the last record of a file that does not grow waits for its newline
  */
@@ -27,6 +29,7 @@ public record GatewaySettings(
         int version,
         String client,
         String dataDirectory,
+        int storeId,
         long spoolBytes,
         int stream,
         boolean plaintext,
@@ -36,16 +39,19 @@ public record GatewaySettings(
         Tls tls,
         List<Caller> callers,
         List<FileSource> files) {
+    static final String DEFAULT_DATA_DIRECTORY = "gateway-data";
+
     private static final long MIN_SPOOL_BYTES = 8 << 20;
     private static final int DEFAULT_STREAM = 0;
     private static final Map<String, ?> DEFAULTS = Map.ofEntries(
-            Map.entry("data_directory", "gateway-data"),
+            Map.entry("data_directory", DEFAULT_DATA_DIRECTORY),
+            Map.entry("store_id", 0),
             Map.entry("spool_bytes", 4L << 30),
             Map.entry("stream", DEFAULT_STREAM),
             Map.entry("plaintext", false),
             Map.entry("newline_timeout_seconds", 60),
             Map.entry("http", new Http("127.0.0.1", 8443, true, 16_384, 15)),
-            Map.entry("syslog", new Syslog("127.0.0.1", 0)),
+            Map.entry("syslog", new Syslog("127.0.0.1", 0, false)),
             Map.entry("tls", new Tls("gateway.pem", "gateway.pem", "authority.crt")),
             Map.entry("callers", List.of()),
             Map.entry("callers[]", Map.of("fhir_base", "")),
@@ -60,8 +66,8 @@ public record GatewaySettings(
         }
     }
 
-    /** Port 0 turns the listener off. */
-    public record Syslog(String host, int port) {
+    /** Port 0 turns the listener off. {@code allowPlain} admits syslog without RELP, which can lose messages. */
+    public record Syslog(String host, int port, boolean allowPlain) {
         public Syslog {
             FormatException.checkRange("syslog.port", port, 0, 65535);
         }
@@ -128,6 +134,7 @@ public record GatewaySettings(
             // releases.
             stream = plaintext ? ProducerStream.FIRST_GATEWAY_STREAM : ProducerStream.FIRST_RESERVED_STREAM;
         }
+        FormatException.checkRange("store_id", storeId, 0, StoreTag.MAX_BITS);
         FormatException.checkRange("stream", stream, ProducerStream.FIRST_GATEWAY_STREAM, 0xfffe);
         FormatException.checkRange("newline_timeout_seconds", newlineTimeoutSeconds, 1, 86_400);
         if (spoolBytes < MIN_SPOOL_BYTES) {
@@ -146,6 +153,11 @@ public record GatewaySettings(
             throw new FormatException(
                     table + ".fhir_base is '" + url + "'; expected a URL such as https://ehr.example.org/fhir");
         }
+    }
+
+    /** Returns whether the gateway takes records whose source does not wait for a receipt. */
+    public boolean hasUnconfirmedInput() {
+        return !files.isEmpty() || (syslog.port() != 0 && syslog.allowPlain());
     }
 
     private static void checkNames(String table, List<String> names) {

@@ -15,24 +15,30 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.gateway.store.StoreOrigin;
+import org.balvane.auditlog.gateway.store.StoreTag;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
 
-/** Writes a gateway directory that is ready to run: settings, tokens, and certificates from a new private authority. */
+/** Writes a gateway directory that is ready to run: settings, tokens, a data directory, and certificates from a new private authority. */
 public final class GatewaySetup {
     public static final String SETTINGS_FILE_NAME = "gateway.toml";
 
     private static final int TOKEN_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private GatewaySetup() {}
-
     /**
-     * Fills {@code directory}, or writes nothing if one of the files exists. For a loopback {@code host}, HTTP is plain; any other host gets HTTPS on all interfaces.
+     * What differs between gateways.
      *
      * @param host the name or address under which callers reach the gateway
+     * @param isAdditional see {@link StoreOrigin.Kind#ADDITIONAL}
      */
-    public static void create(Path directory, Path clientFile, String host, int httpPort, int syslogPort)
-            throws IOException {
+    public record Options(String host, int httpPort, int syslogPort, boolean allowsPlainSyslog, boolean isAdditional) {}
+
+    private GatewaySetup() {}
+
+    /** Fills {@code directory}, or writes nothing if one of the files exists. For a loopback host, HTTP is plain; any other gets HTTPS on all interfaces. */
+    public static void create(Path directory, Path clientFile, Options options) throws IOException {
+        String host = options.host();
         Path settingsFile = resolveNewFile(directory, SETTINGS_FILE_NAME);
         Path serverFile = resolveNewFile(directory, "gateway.pem");
         Path senderFile = resolveNewFile(directory, "sender.pem");
@@ -42,8 +48,8 @@ public final class GatewaySetup {
         for (String caller : List.of("shipper", "reader", "monitor")) {
             tokenFiles.add(resolveNewFile(directory, caller + ".token"));
         }
-        FormatException.checkRange("HTTP port", httpPort, 1, 65535);
-        FormatException.checkRange("syslog port", syslogPort, 0, 65535);
+        FormatException.checkRange("HTTP port", options.httpPort(), 1, 65535);
+        FormatException.checkRange("syslog port", options.syslogPort(), 0, 65535);
         boolean isLoopback = Member.isLoopbackHost(host);
         AtomicFiles.createDirectories(directory);
         CertificateAuthority authority = CertificateAuthority.create("gateway");
@@ -56,6 +62,7 @@ public final class GatewaySetup {
             RANDOM.nextBytes(token);
             AtomicFiles.writePrivate(tokenFile, Bytes.wrap(token).toHex() + "\n");
         }
+        StoreOrigin.declareNew(directory.resolve(GatewaySettings.DEFAULT_DATA_DIRECTORY), options.isAdditional());
         String clientPath = directory
                 .toAbsolutePath()
                 .normalize()
@@ -63,6 +70,7 @@ public final class GatewaySetup {
                 .toString();
         AtomicFiles.write(settingsFile, """
                 version = %1$d
+                store_id = %7$d
                 %2$s
                 [http]
                 host = '%3$s'
@@ -72,6 +80,8 @@ public final class GatewaySetup {
                 [syslog]
                 host = '%3$s'
                 port = %6$d
+                # Syslog without RELP has no acknowledgements, so it can lose messages.
+                allow_plain = %8$b
 
                 [[callers]]
                 name = 'shipper'
@@ -97,9 +107,11 @@ public final class GatewaySetup {
                         Domain.FORMAT_VERSION,
                         Toml.format(Map.of("client", clientPath)),
                         isLoopback ? host : "0.0.0.0",
-                        httpPort,
+                        options.httpPort(),
                         !isLoopback,
-                        syslogPort));
+                        options.syslogPort(),
+                        StoreTag.generateTag().bits(),
+                        options.allowsPlainSyslog()));
     }
 
     private static Path resolveNewFile(Path directory, String name) throws FileAlreadyExistsException {

@@ -20,7 +20,10 @@ final class GatewaySetupTest {
     void writesNothingIfATargetFileExists(String name) throws IOException {
         Path existing = Files.writeString(directory.resolve(name), "secret");
 
-        assertThatThrownBy(() -> GatewaySetup.create(directory, directory.resolve("client.toml"), "127.0.0.1", 8443, 0))
+        assertThatThrownBy(() -> GatewaySetup.create(
+                        directory,
+                        directory.resolve("client.toml"),
+                        new GatewaySetup.Options("127.0.0.1", 8443, 0, false, false)))
                 .isInstanceOf(FileAlreadyExistsException.class);
 
         assertThat(directory.toFile().list()).containsExactly(name);

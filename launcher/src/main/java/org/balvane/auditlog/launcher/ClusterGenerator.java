@@ -189,8 +189,11 @@ public final class ClusterGenerator {
             member.createClient(member.getClientFile(), genesisFile, chain, new ClientId(number, 0));
             member.createOperator(genesisFile);
             int gatewayPort = firstGatewayPort + number * PORTS_PER_GATEWAY;
+            // A trial cluster takes every protocol, plain syslog too.
             GatewaySetup.create(
-                    member.getGatewayDirectory(), member.getClientFile(), "127.0.0.1", gatewayPort, gatewayPort + 1);
+                    member.getGatewayDirectory(),
+                    member.getClientFile(),
+                    new GatewaySetup.Options("127.0.0.1", gatewayPort, gatewayPort + 1, true, false));
         }
         int timerScale = nodes.stream().map(PlannedNode::host).allMatch(Member::isLoopbackHost)
                 ? NodeDensity.createForLocalMachine(nodes.size()).getTimerScale()

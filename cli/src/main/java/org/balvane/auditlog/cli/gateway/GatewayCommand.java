@@ -33,7 +33,7 @@ public final class GatewayCommand implements Callable<Integer> {
         return ExitCode.SUCCESS;
     }
 
-    @Command(name = "init", description = "Writes a gateway.toml with tokens and TLS certificates.")
+    @Command(name = "init", description = "Writes a gateway.toml with tokens, TLS certificates and a data directory.")
     int createDirectory(
             @Option(
                             names = "--client",
@@ -55,10 +55,22 @@ public final class GatewayCommand implements Callable<Integer> {
                             defaultValue = "6514",
                             paramLabel = "P",
                             description = "The syslog port; 0 for none.")
-                    int syslogPort)
+                    int syslogPort,
+            @Option(
+                            names = "--allow-plain-syslog",
+                            description = "Also take syslog without RELP, which can lose messages.")
+                    boolean allowsPlainSyslog,
+            @Option(
+                            names = "--additional",
+                            description =
+                                    "The gateway replaces no lost one: the member's other gateways keep their data directories, or belong to the member that it replaced.")
+                    boolean isAdditional)
             throws IOException {
         ClientConfig.read(clientFile);
-        GatewaySetup.create(directory, clientFile, host, httpPort, syslogPort);
+        GatewaySetup.create(
+                directory,
+                clientFile,
+                new GatewaySetup.Options(host, httpPort, syslogPort, allowsPlainSyslog, isAdditional));
         System.out.println(directory.resolve(GatewaySetup.SETTINGS_FILE_NAME));
         return ExitCode.SUCCESS;
     }

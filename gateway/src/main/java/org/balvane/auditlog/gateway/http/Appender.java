@@ -31,6 +31,7 @@ import org.balvane.auditlog.gateway.store.DeliveryRejection;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.ReceiptUnavailable;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.SpoolRefusal;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,7 @@ public final class Appender {
                         notices,
                         idempotency,
                         version,
-                        positions -> spool.awaitSaved(positions)
+                        positions -> spool.awaitStoredReceipts(positions)
                                 .thenApply(_ -> positions.subList(0, positions.size() - notices.size())))
                 .thenApply(positions -> selectFirstPositions(batch.records(), positions).stream()
                         .map(spool::getReceipt)
@@ -365,6 +366,10 @@ public final class Appender {
                             e.getMessage()
                                     + "; the entries stay spooled, and cannot be saved until an operator removes the cause",
                             retryAdvice);
+                case ReceiptUnavailable e ->
+                    e.isExpired()
+                            ? new HttpError(HttpResponseStatus.GONE, String.valueOf(e.getMessage()), true)
+                            : createSpooledError(String.valueOf(e.getMessage()), retryAdvice);
                 case TimeoutException e -> createSpooledError(String.valueOf(e.getMessage()), retryAdvice);
                 case Throwable other -> new CompletionException(other);
             };

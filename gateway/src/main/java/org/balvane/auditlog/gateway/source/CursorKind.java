@@ -19,7 +19,7 @@ enum CursorKind {
     LAST_GAP,
     /** See {@link ExcerptDetector}. */
     RECORD_HASH,
-    /** See {@link ContinuityCheck}. */
+    /** Only releases before 0.5.0 wrote it. */
     CONTINUITY,
     /** See {@link SyslogSessions}. */
     SYSLOG_SESSION,

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.balvane.auditlog.gateway.ServerTls;
 
-/** The syslog senders whose TLS handshakes fail. Each is a lasting problem until it succeeds or stops trying. Thread-safe. */
+/** The syslog senders whose TLS handshakes fail, or whose protocol is not allowed. Each is a lasting problem until it succeeds or stops trying. Thread-safe. */
 final class RefusedSenders {
     /** Longer than the longest interval at which rsyslog retries by default. */
     private static final Duration LIFETIME = Duration.ofMinutes(35);
@@ -82,6 +82,13 @@ final class RefusedSenders {
                 subject + " at " + address.getHostAddress()
                         + " aborted its connection after the TLS handshake. If it is an"
                         + " rsyslog that rejects the gateway's certificate, it discards messages until it is restarted");
+    }
+
+    void recordPlainSyslog(InetAddress address, String subject) {
+        addRefusal(
+                new Sender(address, subject),
+                "refused the plain syslog of " + subject + " at " + address.getHostAddress()
+                        + ", which can lose messages; send RELP, or set syslog.allow_plain = true");
     }
 
     /** A refusal without a certified subject remains, because nothing shows that this is the same sender. */

@@ -2,18 +2,15 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.json.GapNotice;
-import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.balvane.auditlog.gateway.Supervisor;
-import org.balvane.auditlog.gateway.store.Database;
-import org.balvane.auditlog.gateway.store.ForeignEntrySearch;
 import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.store.StoreGaps;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the syslog listener and the file followers. */
@@ -26,12 +23,7 @@ public final class Sources {
     private final @Nullable SyslogListener syslogListener;
 
     public Sources(
-            GatewayFiles files,
-            Spool spool,
-            long previousWriteMillis,
-            ForeignEntrySearch foreignEntries,
-            GatewayMetrics metrics,
-            Supervisor supervisor)
+            GatewayFiles files, Spool spool, long previousWriteMillis, GatewayMetrics metrics, Supervisor supervisor)
             throws IOException, InterruptedException {
         GatewaySettings settings = files.settings();
         context = new SourceContext(
@@ -52,13 +44,10 @@ public final class Sources {
                 spool,
                 (_, value) ->
                         metrics.setLastGap(Json.parse(value.readRaw(value.getRemainingLength()), GapNotice.class)));
-        ContinuityCheck continuity = new ContinuityCheck(context, foreignEntries);
-        supervisor.start("continuity", continuity::checkForever);
         syslogListener = files.syslogTls() == null
                 ? null
-                : new SyslogListener(settings.syslog(), files.syslogTls(), context, continuity, supervisor);
+                : new SyslogListener(settings.syslog(), files.syslogTls(), context, supervisor);
         for (FileSource source : settings.files()) {
-            continuity.addKey(source.name(), Bytes.fromUtf8(source.name()));
             FileFollower follower =
                     new FileFollower(files.file(), source, context, directoryWatcher, previousWriteMillis);
             supervisor.start("files-" + source.name(), follower::followForever);
@@ -73,11 +62,11 @@ public final class Sources {
         return context.problems();
     }
 
-    /** Appends a gap entry for what a lost data directory held. Nothing tells since when, so the period starts at 0. */
-    public void reportLostStore() throws InterruptedException {
+    /** Appends a gap entry about the data directory. Nothing tells since when it applies, so the period starts at 0. */
+    public void reportStoreGap(StoreGaps.PendingGap gap) throws InterruptedException {
         new SourceBatch(context, "gateway")
-                .addGap(Cause.STORE_LOST, 0, "spooled entries may be lost, and saved records may be saved again")
-                .deleteCursor(Database.DISCONTINUITY_CURSOR)
+                .addGap(gap.cause(), 0, gap.detail())
+                .deleteCursor(gap.cursorName())
                 .submit();
     }
 

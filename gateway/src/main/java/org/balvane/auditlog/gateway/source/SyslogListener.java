@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
 import org.balvane.auditlog.gateway.Supervisor;
@@ -23,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes RELP and plain syslog over mutual TLS on one port, with one virtual thread per sender. A full spool stops reading, which
+ * Takes RELP and, if the settings allow it, plain syslog over mutual TLS on one port, with one virtual thread per sender. A full spool stops reading, which
  * holds senders back.
  */
 final class SyslogListener {
@@ -45,22 +46,17 @@ final class SyslogListener {
     private final Set<SSLSocket> senders = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> expirySecondsBySubject = new ConcurrentHashMap<>();
     private final SourceWatch watch;
-    private final ContinuityCheck continuity;
+    private final boolean allowsPlain;
     private final RefusedSenders refusedSenders;
     private final PendingGaps pendingGaps;
     private final SyslogSessions sessions;
     private final SyslogHandshakes handshakes;
     private volatile boolean isWaitingForSlot;
 
-    SyslogListener(
-            GatewaySettings.Syslog settings,
-            ServerTls tls,
-            SourceContext context,
-            ContinuityCheck continuity,
-            Supervisor supervisor)
+    SyslogListener(GatewaySettings.Syslog settings, ServerTls tls, SourceContext context, Supervisor supervisor)
             throws IOException, InterruptedException {
         this.context = context;
-        this.continuity = continuity;
+        allowsPlain = settings.allowPlain();
         watch = new SourceWatch(context, SOURCE, SOURCE);
         refusedSenders = new RefusedSenders(tls, context);
         pendingGaps = new PendingGaps(context);
@@ -185,7 +181,6 @@ final class SyslogListener {
             connection = new SyslogConnection(socket, sender, context, sessions, session);
             enableKeepalive(socket);
             watch.recordWatching();
-            continuity.addKey(SOURCE, connection.getKey());
             if (connection.waitForData() && RelpReceiver.isSessionStart(connection.getInput())) {
                 sessions.recordRelpStart(session);
                 if (!new RelpReceiver(connection, context).receiveMessages()) {
@@ -193,8 +188,13 @@ final class SyslogListener {
                             session, subject + " ended its RELP session without an acknowledged close command");
                     return;
                 }
-            } else {
+            } else if (allowsPlain || !connection.hasData()) {
                 receivePlainMessages(socket, transportInput, connection);
+            } else {
+                // After a reset, the sender's next write fails.
+                socket.setSoLinger(true, 0);
+                refusedSenders.recordPlainSyslog(socket.getInetAddress(), subject);
+                sessions.recordFailedHandshake(socket.getInetAddress(), subject, Cause.SENDER_REFUSED, startMillis);
             }
             sessions.recordCleanEnd(session);
         } catch (IOException e) {

@@ -88,7 +88,7 @@ final class SyslogSessions {
         }
     }
 
-    /** In TLS 1.3, and in a resumed TLS 1.2 session, a sender writes before the gateway has accepted it. */
+    /** In TLS 1.3, and in a resumed TLS 1.2 session, a sender writes before the gateway has accepted it. So does one of refused plain syslog. */
     synchronized void recordFailedHandshake(InetAddress address, String subject, Cause cause, long startMillis)
             throws InterruptedException {
         SyslogSession attempt =
@@ -101,7 +101,7 @@ final class SyslogSessions {
         gaps.requestRateLimitedGap(
                 cause,
                 Math.min(session.fromMillis, startMillis),
-                "a TLS handshake of " + session.describeSender() + " failed");
+                "a connection of " + session.describeSender() + " failed or was refused");
         session.fromMillis = nowMillis;
         if (earlier.isEmpty()) {
             storeEndedSession(session);

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -57,9 +56,6 @@ import org.slf4j.LoggerFactory;
  * they were written. The gateway never closes it, because recovery is the only start-up path. Thread-safe.
  */
 public final class Database implements AutoCloseable {
-    /** The cursor that exists from {@link #recordDiscontinuity} until the gap entry is spooled. */
-    public static final Bytes DISCONTINUITY_CURSOR = Bytes.fromUtf8("discontinuity");
-
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final long WRITE_BUFFER_BYTES = 32 << 20;
     private static final long MAX_LOG_BYTES = 256 << 20;
@@ -134,7 +130,6 @@ public final class Database implements AutoCloseable {
     private final Map<Table, ColumnFamilyHandle> handles = new EnumMap<>(Table.class);
     private final WriteOptions writeOptions;
     private final SyncCountFile syncCountFile;
-    private final CompletableFuture<Void> discontinuity = new CompletableFuture<>();
     private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
     private final AtomicBoolean hasDeletedEntries = new AtomicBoolean(true);
     private long syncCount;
@@ -167,8 +162,9 @@ public final class Database implements AutoCloseable {
             retainDataFiles();
         }
         rocks = openTables(isNew);
-        if (!isIntact || find(Table.CURSORS, DISCONTINUITY_CURSOR) != null) {
-            recordDiscontinuity();
+        if (!isIntact) {
+            write(batch -> batch.put(Table.CURSORS, StoreGaps.CURSOR_PREFIX, Bytes.EMPTY));
+            run(rocks::syncWal);
         }
         // The recovery has flushed what it replayed, so this count is durable.
         run(() -> syncCount = readSyncCount(rocks));
@@ -279,23 +275,6 @@ public final class Database implements AutoCloseable {
                 .mapToLong(startNanos -> System.nanoTime() - startNanos)
                 .max()
                 .orElse(0));
-    }
-
-    /** Durably notes that the log holds, or may yet commit, entries that this database does not know. One per process suffices. */
-    void recordDiscontinuity() {
-        synchronized (discontinuity) {
-            if (!discontinuity.isDone()) {
-                write(batch -> batch.put(Table.CURSORS, DISCONTINUITY_CURSOR, Bytes.EMPTY));
-                run(rocks::syncWal);
-                LOG.warn("{} does not continue its entries in the log, so a store_lost gap entry follows", directory);
-                discontinuity.complete(null);
-            }
-        }
-    }
-
-    /** Blocks until a discontinuity needs its gap entry, with which the caller deletes {@link #DISCONTINUITY_CURSOR}. */
-    public void waitForDiscontinuity() {
-        discontinuity.join();
     }
 
     @Override

@@ -6,9 +6,7 @@ import java.util.function.Predicate;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
-import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.VerificationException;
 
@@ -32,25 +30,6 @@ record ProducerHistory(AuditLogClient client, int shard, ProducerId producer, lo
                 return;
             }
         }
-    }
-
-    /** Returns whether a replaced member wrote all entries. Its successor continues the sequences of its producers. */
-    boolean isOfReplacedMember() throws IOException, VerificationException, InterruptedException {
-        try {
-            return client.getConfigurations().getEpoch() > 0
-                    && !isOfCurrentMember(
-                            client.findEntry(shard, producer, endSequence - 1), client.getConfigurations());
-        } catch (PrunedException _) {
-            return new PredecessorSearch(client, shard).findEntryBeforeJoin() != null;
-        }
-    }
-
-    static boolean isOfCurrentMember(LogEntry entry, ConfigurationChain chain) {
-        return entry.findMemberName(chain)
-                .equals(chain.getNewest()
-                        .members()
-                        .get(entry.getLeaf().producer().member())
-                        .name());
     }
 
     /** Returns false, having visited nothing, if the entry of {@code firstSequence} is before {@code firstIndex}. */

@@ -1,11 +1,15 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.gateway.store.Database.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a {@link ShardQueue} is saved, and the numbering of its remaining entries.
@@ -13,8 +17,30 @@ import org.balvane.auditlog.format.ProducerState;
  * @param state the producer's state before the entry at {@code next}
  */
 record Progress(Position next, ProducerId producer, ProducerState state) implements Encodable {
-    static Bytes encodeKey(int spool, int shard) {
-        return encodeKey("progress", spool, shard);
+    private static final String KEY_NAME = "progress";
+
+    /** Returns the progress once the entry at {@code position} is saved as {@code leaf}. */
+    static Progress createAfter(Position position, Leaf leaf) {
+        return new Progress(
+                new Position(position.spool(), position.shard(), position.number() + 1),
+                leaf.producer(),
+                new ProducerState(leaf.sequence() + 1, leaf.computeHash()));
+    }
+
+    /** Returns null until the queue has had a numbering. */
+    static @Nullable Progress find(Database database, int spool, int shard) {
+        Bytes stored = database.find(Table.DEFAULT, encodeKey(KEY_NAME, spool, shard));
+        return stored == null ? null : Decoder.decode(stored, Progress::readFrom);
+    }
+
+    static boolean isAnyStored(Database database) {
+        Bytes prefix = new Encoder().writeString(KEY_NAME).toBytes();
+        AtomicBoolean isFound = new AtomicBoolean();
+        database.scan(Table.DEFAULT, prefix, (key, _) -> {
+            isFound.set(key.startsWith(prefix));
+            return false;
+        });
+        return isFound.get();
     }
 
     /** Returns the key of the {@link Position} at which the stored numbering ends. It is absent while that numbering is in use. */
@@ -50,7 +76,7 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
     }
 
     void putInto(Database.Batch batch) {
-        batch.putLast(encodeKey(next.spool(), next.shard()), this);
+        batch.putLast(encodeKey(KEY_NAME, next.spool(), next.shard()), this);
     }
 
     @Override

@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
-import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
@@ -75,6 +74,7 @@ public final class Spool {
     private final long maxBytesWithReserve;
 
     private final List<ShardQueue> shards = new ArrayList<>();
+    private final List<ShardDelivery> deliveries = new ArrayList<>();
     private final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
     /** What to do once each written batch is durable. The next batch is written while these wait for the disk. */
     private final BlockingQueue<Runnable> unsynced = new LinkedBlockingQueue<>();
@@ -87,30 +87,22 @@ public final class Spool {
     private long byteCount;
 
     /** Recovers spool number {@code spool} and starts delivering it through {@code stream}. */
-    public Spool(
-            Database database,
-            ReceiptStore receipts,
-            int spool,
-            AuditLogClient client,
-            ProducerStream stream,
-            EarlierProducers earlierProducers,
-            int shardCount,
-            long maxBytes,
-            Supervisor supervisor) {
-        this.database = database;
-        this.receipts = receipts;
+    public Spool(StoreContext context, int spool, ProducerStream stream, long maxBytes, Supervisor supervisor) {
+        this.database = context.database();
+        this.receipts = context.receipts();
         this.maxBytes = maxBytes;
         requests = new RequestTable(database);
-        for (int shard = 0; shard < shardCount; shard++) {
-            shards.add(new ShardQueue(
-                    database, receipts, client, stream, earlierProducers, spool, shard, this::releaseBytes));
+        for (int shard = 0; shard < context.client().getShardCount(); shard++) {
+            shards.add(new ShardQueue(context, spool, shard, this::releaseBytes));
+            deliveries.add(new ShardDelivery(context, stream, shards.getLast()));
             byteCount += shards.getLast().getRecoveredByteCount();
         }
         maxUnreservedBytes = maxBytes - maxBytes / RESERVE_DIVISOR;
         maxBytesWithReserve = Math.max(maxBytes, byteCount + maxBytes / RESERVE_DIVISOR);
-        for (int shard = 0; shard < shardCount; shard++) {
-            supervisor.start("spool-" + spool + "-shard-" + shard, shards.get(shard)::deliverForever);
-            supervisor.start("spool-" + spool + "-rollback-" + shard, shards.get(shard)::checkForRollback);
+        for (int shard = 0; shard < shards.size(); shard++) {
+            supervisor.start("spool-" + spool + "-shard-" + shard, deliveries.get(shard)::deliverForever);
+            supervisor.start(
+                    "spool-" + spool + "-receipts-" + shard, shards.get(shard).getMissingReceipts()::fetchForever);
         }
         supervisor.startDraining("spool-" + spool, submissions, this::writeSubmissions);
         supervisor.startDraining("spool-" + spool + "-sync", unsynced, this::syncBatches);
@@ -259,7 +251,7 @@ public final class Spool {
         return request != null && idempotency.hasContentHash(request.contentHash()) ? request.positions() : null;
     }
 
-    /** Blocks until the receipts of {@code positions} are stored, also while a shard rejects the spool's producer. */
+    /** Blocks until the entries at {@code positions} are saved, also while a shard rejects the spool's producer. */
     public void waitUntilSaved(List<Position> positions) throws InterruptedException {
         while (true) {
             try {
@@ -305,21 +297,32 @@ public final class Spool {
         durable.join();
     }
 
-    /** Completes once {@link #getReceipt} knows all of {@code positions}, a result of {@link #offer}. */
-    public CompletableFuture<Void> awaitSaved(List<Position> positions) {
+    /**
+     * Completes once {@link #getReceipt} knows all of {@code positions}, a result of {@link #offer}. It can fail with a {@link
+     * DeliveryRejection} or with {@link ReceiptUnavailable}.
+     */
+    public CompletableFuture<Void> awaitStoredReceipts(List<Position> positions) {
+        return awaitSaved(positions)
+                .thenCompose(_ -> CompletableFuture.allOf(shards.stream()
+                        .map(shard -> shard.getMissingReceipts().awaitReceipts(positions))
+                        .toArray(CompletableFuture[]::new)));
+    }
+
+    private CompletableFuture<Void> awaitSaved(List<Position> positions) {
         Map<Integer, Long> lastNumbers = new HashMap<>();
         positions.forEach(position -> lastNumbers.merge(position.shard(), position.number(), Math::max));
         return CompletableFuture.allOf(lastNumbers.entrySet().stream()
-                .map(last -> shards.get(last.getKey()).findPendingReceipt(last.getValue()))
-                .filter(Objects::nonNull)
+                .map(last -> shards.get(last.getKey()).awaitSaved(last.getValue()))
                 .toArray(CompletableFuture[]::new));
     }
 
+    /** Fails like {@link #awaitStoredReceipts}. */
     public CompletableFuture<Receipt> awaitReceipt(Position position) {
-        CompletableFuture<Receipt> pending = shards.get(position.shard()).findPendingReceipt(position.number());
-        return pending != null
-                ? pending
-                : CompletableFuture.supplyAsync(() -> getReceipt(position), Thread::startVirtualThread);
+        return shards.get(position.shard())
+                .awaitSaved(position.number())
+                .thenCompose(receipt -> receipt.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> awaitStoredReceipts(List.of(position))
+                                .thenApplyAsync(_ -> getReceipt(position), Thread::startVirtualThread)));
     }
 
     public Receipt getReceipt(Position position) {
@@ -346,8 +349,8 @@ public final class Spool {
     private void checkStalledQueuesForever() throws InterruptedException {
         while (true) {
             Thread.sleep(STALL_LIMIT.dividedBy(2));
-            for (ShardQueue queue : shards) {
-                queue.abandonUnprovableNumbering();
+            for (ShardDelivery delivery : deliveries) {
+                delivery.checkStall();
             }
         }
     }
@@ -372,7 +375,7 @@ public final class Spool {
         database.write(batch -> pending.forEach(submission -> completions.add(submission.write(batch))));
         requests.finishBatch();
         List<Runnable> publications =
-                shards.stream().map(ShardQueue::preparePublication).toList();
+                deliveries.stream().map(ShardDelivery::preparePublication).toList();
         unsynced.add(() -> {
             publications.forEach(Runnable::run);
             completions.forEach(Runnable::run);

@@ -83,8 +83,7 @@ final class DatabaseTest {
 
         try (Database database = openDatabase()) {
             assertThat(database.find(Table.SPOOL, FIRST)).isEqualTo(VALUE);
-            assertThat(database.find(Table.CURSORS, Database.DISCONTINUITY_CURSOR))
-                    .isNotNull();
+            assertThat(database.find(Table.CURSORS, StoreGaps.CURSOR_PREFIX)).isNotNull();
         }
         assertThat(findFile(root, "damaged-.*").resolve(logFile.getFileName())).hasBinaryContent(content);
     }
@@ -119,8 +118,7 @@ final class DatabaseTest {
     private void assertIntact() throws IOException {
         try (Database database = openDatabase()) {
             assertThat(database.find(Table.SPOOL, SECOND)).isEqualTo(VALUE);
-            assertThat(database.find(Table.CURSORS, Database.DISCONTINUITY_CURSOR))
-                    .isNull();
+            assertThat(database.find(Table.CURSORS, StoreGaps.CURSOR_PREFIX)).isNull();
         }
     }
 

@@ -32,11 +32,14 @@ import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.GatewaySetup;
 import org.balvane.auditlog.gateway.Supervisor;
+import org.balvane.auditlog.gateway.store.ContinuityCheck;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.store.StoreContext;
+import org.balvane.auditlog.gateway.store.StoreGaps;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -76,7 +79,14 @@ final class AppenderIT {
         receipts = new ReceiptStore(
                 database, new StoredConfigurations(root.resolve("configurations"), List.of(client)), supervisor);
         EarlierProducers producers = new EarlierProducers(root.resolve("credentials"), client, Set.of());
-        spool = new Spool(database, receipts, 0, client, client.lockStream(1024), producers, 1, 1 << 20, supervisor);
+        StoreGaps gaps = new StoreGaps(database);
+        ContinuityCheck continuity = new ContinuityCheck(database, client, producers, gaps, null);
+        spool = new Spool(
+                new StoreContext(database, receipts, client, producers, continuity, gaps),
+                0,
+                client.lockStream(1024),
+                1 << 20,
+                supervisor);
         appendBatch(60, "text/plain", "first", "first");
     }
 
@@ -104,7 +114,7 @@ final class AppenderIT {
             stored = new Idempotency(stored.keyHash(), stored.earlierContentHash(), stored.earlierContentHash());
         }
         spool.offer(List.of(new Spool.Group(entries, stored)))
-                .thenCompose(spool::awaitSaved)
+                .thenCompose(spool::awaitStoredReceipts)
                 .get();
         long receiptCount = receipts.getStoredCount();
 
@@ -128,7 +138,7 @@ final class AppenderIT {
                         CALLER.toUtf8(), entries.getFirst().data())
                 .computeForKey(key);
         spool.offer(List.of(new Spool.Group(entries, request), new Spool.Group(entries, record)))
-                .thenCompose(spool::awaitSaved)
+                .thenCompose(spool::awaitStoredReceipts)
                 .get();
         long receiptCount = receipts.getStoredCount();
         HttpHeaders headers =

@@ -16,6 +16,7 @@ import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.AfterEach;
@@ -153,35 +154,54 @@ final class CredentialChangeIT {
                     .containsIgnoringCase("pruned");
             assertThat(readIndexes(postBatch(changed, "b\nc"))).isEqualTo(originalIndexes);
         }
-        assertThat(followNewSource(2)).as("the log of a member's first gateway").doesNotContain("store_lost");
+        assertThat(compareWithLog(new GatewayProcess(cluster, 2)))
+                .as("the log of a member's first gateway")
+                .doesNotContain("gap entry follows");
     }
 
     @Test
-    void reportsNoLossForANewSourceIfAnotherGatewaysEntriesArePruned() throws Exception {
+    void reportsNoLossForANewGatewayIfAnotherGatewaysEntriesArePruned() throws Exception {
         deliverAsEarlierProducer();
         pruneAllEntries();
 
-        assertThat(followNewSource(0, "data_directory = 'second'", "stream = 2000"))
-                .as("the log of a member's second gateway")
+        assertThat(compareWithLog(new GatewayProcess(cluster, 0, "data_directory = 'second'", "stream = 2000")
+                        .declareNewStore(true)))
+                .as("the log of an additional gateway")
+                .doesNotContain("gap entry follows");
+        assertThat(compareWithLog(new GatewayProcess(cluster, 3, "data_directory = 'second'", "stream = 2000")
+                        .declareNewStore(false)))
+                .as("the log of a gateway that may replace another")
+                .contains("history_unknown")
                 .doesNotContain("store_lost");
-        assertThat(followNewSource(3, "data_directory = 'second'", "stream = 2000"))
-                .as("the log of a gateway whose key an earlier spool has used")
-                .contains("store_lost");
+    }
 
-        for (int member : List.of(0, 3)) {
-            // Without a tag secret, f+1 nodes answer instead of the member's own.
-            Files.delete(cluster.getDirectory().getMember(member).path().resolve("sealing/tag.secret"));
-            assertThat(followNewSource(member, "data_directory = 'third'", "stream = 3000")
-                            .contains("store_lost"))
-                    .as("whether member %d reports a loss without a tag secret", member)
-                    .isEqualTo(member == 3);
+    @Test
+    void reportsAStoreThatWasLostBeforeItSavedAnything() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 2)) {
+            assertThat(compareWithLog(gateway)).doesNotContain("gap entry follows");
+            ClusterGenerator.deleteTree(gateway.getFile("gateway-data"));
         }
+
+        try (GatewayProcess rebuilt = new GatewayProcess(cluster, 2).start()) {
+            waitUntil("the gap entry", () -> !rebuilt.readGapCauses("gateway").isEmpty());
+            assertThat(rebuilt.readGapCauses("gateway")).containsExactly("history_unknown");
+        }
+        assertThat(compareWithLog(new GatewayProcess(cluster, 2)))
+                .as("the log of the next start")
+                .doesNotContain("gap entry follows");
+        assertThat(compareWithLog(
+                        new GatewayProcess(cluster, 3, "data_directory = 'other'", "syslog.allow_plain = false")))
+                .as("the log of a gateway whose senders all wait for receipts")
+                .doesNotContain("gap entry follows");
     }
 
     @Test
     void reportsNoLossIfAnotherGatewaysNumberIsReissued() throws Exception {
         deliverAsEarlierProducer();
         Path retiredCredential = issueCredential(77, "retired.toml");
+        new GatewayProcess(cluster, 0, "data_directory = 'second'")
+                .declareNewStore(true)
+                .close();
         assertThat(saveEntryAndReadLog(retiredCredential, "second", "d")).doesNotContain("store_lost");
         rotateAdminKey(cluster.getDirectory().getMember(0));
 
@@ -226,9 +246,11 @@ final class CredentialChangeIT {
         }
     }
 
-    @Test
-    void continuesIfTheEntriesWithoutAReceiptHaveExpired() throws Exception {
-        deliverAsEarlierProducer();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsNoExpiredEntryAndContinuesWhileTheOnlyNodeWithItsIndexIsDown(boolean hasNewCredential)
+            throws Exception {
+        List<Long> originalIndexes = deliverAsEarlierProducer();
         Pruning.archiveAllNodes(cluster, root, 3);
         Auditlog.runSuccessfully(
                 "append",
@@ -239,13 +261,27 @@ final class CredentialChangeIT {
                 "--receipts",
                 root.resolve("receipts.jsonl"),
                 Files.writeString(root.resolve("input.txt"), "other\n"));
-        Pruning.expireAllNodes(cluster, root, 3);
+        List<NodeId> holder = cluster.selectNodes(node -> node.member() == 3);
+        Pruning.expireNodes(cluster, root, 3, List.of(cluster.getDirectory().getMember(3)));
+        cluster.kill(holder);
 
-        try (GatewayProcess restarted = new GatewayProcess(cluster, 0, "data_directory = 'copy'").start()) {
+        Path clientFile = hasNewCredential
+                ? issueCredential(77)
+                : cluster.getDirectory().getMember(0).getClientFile();
+        try (GatewayProcess restarted = startOnCopy(clientFile)) {
             waitUntil("a new entry is saved", () -> postBatch(restarted, "d").statusCode() == 200);
+            HttpResponse<String> retry = postBatch(restarted, "b\nc");
+            assertThat(retry.statusCode()).isEqualTo(410);
+            assertThat(retry.body()).contains("the entries are saved");
+            restarted.kill();
+            cluster.start(holder);
+            cluster.waitUntilReady(holder, Duration.ofMinutes(2));
 
-            assertThat(readIndexes(postBatch(restarted, "b\nc"))).hasSize(2);
-            assertThat(restarted.readLog()).contains("store_lost");
+            assertThat(readIndexes(postBatch(restarted.start(), "b\nc"))).isEqualTo(originalIndexes);
+            assertThat(readIndexes(postBatch(restarted, "d")))
+                    .as("the index after a, b, c and other")
+                    .containsExactly(4L);
+            assertThat(restarted.readLog()).doesNotContain("Gap in source gateway");
         }
     }
 
@@ -259,21 +295,18 @@ final class CredentialChangeIT {
         }
     }
 
-    /** Returns the gateway's log once it has searched for earlier records of the source. */
-    private String followNewSource(int member, String... settings) throws Exception {
-        try (GatewayProcess earlier = new GatewayProcess(cluster, member, settings)) {
-            Files.deleteIfExists(earlier.getFile("gateway.log"));
-        }
-        FollowedSource source = SourcePool.createSource(Files.createTempDirectory(root, "source"), "new", "lines");
-        try (GatewayProcess gateway = new GatewayProcess(
-                        cluster, member, FollowedSource.formatSettings(List.of(source)), "plaintext = true")
-                .start()) {
-            waitUntil("the search", () -> gateway.readLog().contains(source.name() + ": searched the log"));
+    /** Runs {@code gateway} until it has compared its data directory with the log, and returns its log. */
+    private static String compareWithLog(GatewayProcess gateway) throws Exception {
+        try (gateway) {
+            Files.deleteIfExists(gateway.getFile("gateway.log"));
+            gateway.start();
+            waitUntil("the check", () -> gateway.readLog().contains("compared the data directory"));
+            gateway.terminate();
             return gateway.readLog();
         }
     }
 
-    /** First adds an entry of member 3 under the key of the new source. Nodes keep the keys of pruned entries in their index. */
+    /** First adds an entry of member 3's gateway. */
     private void pruneAllEntries() throws Exception {
         try (GatewayProcess other = new GatewayProcess(cluster, 3, "plaintext = true").start()) {
             waitUntil(

@@ -17,14 +17,16 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.Supervisor;
+import org.balvane.auditlog.gateway.store.ContinuityCheck;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.store.StoreContext;
+import org.balvane.auditlog.gateway.store.StoreGaps;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
@@ -65,14 +67,12 @@ final class GatewayEpochIT {
 
     @Test
     void aNewcomerReportsNoLossForItsPredecessorsEntries() throws Exception {
-        assertThat(runNewcomer(true)).doesNotContain("store_lost");
+        assertThat(runNewcomer(true)).doesNotContain("store_lost", "history_unknown");
     }
 
-    /** See journal/first-gateway-on-pruned-log-reports-store-loss.md. */
     @Test
-    @ExpectedFailure(message = "the log of a newcomer")
     void aNewcomerReportsNoLossIfEveryEntryBeforeItsJoinIsPruned() throws Exception {
-        assertThat(runNewcomer(false)).as("the log of a newcomer").doesNotContain("store_lost");
+        assertThat(runNewcomer(false)).contains("history_unknown").doesNotContain("store_lost");
     }
 
     /** Replaces member 3 after its gateway has saved entries, and returns the log of the newcomer's gateway. */
@@ -119,20 +119,20 @@ final class GatewayEpochIT {
                 expectNoLossAfterAFailedRead(clientFile);
             }
 
-            // With a tag secret, the search would wait for the newcomer's own node, which does not run.
-            Files.delete(home.resolve("sealing/tag.secret"));
             Files.delete(
                     cluster.getDirectory().getMember(3).getGatewayDirectory().resolve("gateway.log"));
-            try (GatewayProcess newcomer =
-                    new GatewayProcess(cluster, 3, "client = '" + clientFile + "'", "data_directory = 'new'").start()) {
+            try (GatewayProcess newcomer = new GatewayProcess(
+                            cluster, 3, "client = '" + clientFile + "'", "data_directory = 'new'")
+                    .declareNewStore(keepsReadableEntry)
+                    .start()) {
                 GatewayProcess.waitUntil(
                         "the entry is saved",
                         () -> newcomer.post("/v1/entries", "b", "Idempotency-Key", "b")
                                         .statusCode()
                                 == 201);
                 GatewayProcess.waitUntil(
-                        "the search and the file's record",
-                        () -> newcomer.readLog().contains("searched the log")
+                        "the check and the file's record",
+                        () -> newcomer.readLog().contains("compared the data directory")
                                 && newcomer.readMetric("receipts_total") >= 2);
                 newcomer.terminate();
 
@@ -152,19 +152,19 @@ final class GatewayEpochIT {
             Database database = new Database(
                     root.resolve("database"), client.getConfigurations().getGenesisHash());
             Supervisor supervisor = new Supervisor();
-            Spool spool = new Spool(
+            EarlierProducers producers = new EarlierProducers(root.resolve("credentials"), client, Set.of());
+            StoreGaps gaps = new StoreGaps(database);
+            StoreContext store = new StoreContext(
                     database,
                     new ReceiptStore(
                             database,
                             new StoredConfigurations(root.resolve("configurations"), List.of(client)),
                             supervisor),
-                    0,
                     failingClient,
-                    stream,
-                    new EarlierProducers(root.resolve("credentials"), client, Set.of()),
-                    1,
-                    1 << 20,
-                    supervisor);
+                    producers,
+                    new ContinuityCheck(database, failingClient, producers, gaps, null),
+                    gaps);
+            Spool spool = new Spool(store, 0, stream, 1 << 20, supervisor);
             List<Position> positions = spool.put(
                             List.of(new Entry(Bytes.EMPTY, Bytes.fromUtf8("waiting"))), Map.of(), null)
                     .get();
@@ -174,9 +174,9 @@ final class GatewayEpochIT {
                     () -> spool.getByteCount() == 0
                             || spool.describeLastProblem(positions).contains("within 1 ms"));
 
-            assertThat(spool.findCursor(Database.DISCONTINUITY_CURSOR))
-                    .as("the request for a store_lost gap entry")
-                    .isNull();
+            List<Bytes> cursorNames = new ArrayList<>();
+            spool.scanCursors(Bytes.EMPTY, (name, _) -> cursorNames.add(name));
+            assertThat(cursorNames).as("the requests for gap entries").isEmpty();
         }
     }
 

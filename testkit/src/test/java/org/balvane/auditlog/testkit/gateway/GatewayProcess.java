@@ -22,6 +22,8 @@ import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySetup;
+import org.balvane.auditlog.gateway.store.StoreOrigin;
+import org.balvane.auditlog.gateway.store.StoreTag;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
 import tools.jackson.databind.JsonNode;
@@ -95,6 +97,17 @@ final class GatewayProcess implements AutoCloseable {
 
     String readToken(String caller) throws IOException {
         return Files.readString(getFile(caller + ".token")).strip();
+    }
+
+    /** Does for the configured data directory what {@code gateway init} does for the default one. */
+    GatewayProcess declareNewStore(boolean isAdditional) throws IOException {
+        Files.writeString(
+                getSettingsFile(),
+                Toml.override(
+                        Files.readString(getSettingsFile()),
+                        "store_id = " + StoreTag.generateTag().bits()));
+        StoreOrigin.declareNew(getFile(readSettings().dataDirectory()), isAdditional);
+        return this;
     }
 
     /** Makes each producer log the nodes that it joins and leaves. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -74,6 +75,7 @@ final class GatewayStoreIT {
         Path data = disk.mountPoint().resolve("data");
         try (GatewayProcess gateway = new GatewayProcess(
                         cluster, 2, "data_directory = '" + data + "'", "stream = 5000", "http.timeout_seconds = 1")
+                .declareNewStore(true)
                 .start()) {
             Callable<Integer> sendEntry =
                     () -> gateway.post("/v1/entries", "a", "Routing-Key", "full", "Idempotency-Key", "a")
@@ -126,15 +128,20 @@ final class GatewayStoreIT {
         Path logs = Files.createDirectory(root.resolve("logs"));
         Files.writeString(logs.resolve("a.log"), "one\n");
         String source = "files = [" + GatewayProcess.formatFileSource(logs, "*.log", "lines") + "]";
-        try (GatewayProcess gateway =
-                new GatewayProcess(cluster, 1, source, "data_directory = 'lost'", "stream = 1024").start()) {
+        restoreSettings(1);
+        long lossCount;
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, source, "data_directory = 'lost'", "stream = 1500")
+                .declareNewStore(true)
+                .start()) {
             gateway.expectEntries("lines", List.of("one"));
-            assertThat(gateway.readGapCauses("lines")).isEmpty();
+            waitUntilCompared(gateway);
+            assertThat(gateway.readLog()).doesNotContain("gap entry follows");
+            lossCount = countLosses(gateway);
         }
 
         try (GatewayProcess rebuilt =
                 new GatewayProcess(cluster, 1, "data_directory = 'empty'", "stream = 2000").start()) {
-            waitUntil("the gap entry", () -> rebuilt.readGapCauses("lines").contains("store_lost"));
+            waitUntil("the gap entry", () -> countLosses(rebuilt) > lossCount);
         }
     }
 
@@ -155,24 +162,30 @@ final class GatewayStoreIT {
 
     @Test
     void reportsARestoredCopyFromBeforeAChangeOfProducer() throws Exception {
-        try (GatewayProcess gateway =
-                new GatewayProcess(cluster, 1, "files = []", "data_directory = 'changing'", "stream = 3000").start()) {
+        restoreSettings(1);
+        long lossCount;
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, 1, "files = []", "data_directory = 'changing'", "stream = 3000")
+                .declareNewStore(true)
+                .start()) {
             saveBatch(gateway, "first");
             gateway.kill();
             Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "changing", "earlier");
         }
         try (GatewayProcess changed = new GatewayProcess(cluster, 1, "stream = 4000").start()) {
             saveBatch(changed, "second");
-            assertThat(changed.readGapCauses("gateway")).isEmpty();
+            assertThat(changed.readLog()).doesNotContain("gap entry follows");
+            lossCount = countLosses(changed);
         }
 
         try (GatewayProcess restored = new GatewayProcess(cluster, 1, "data_directory = 'earlier'").start()) {
-            waitUntil("the gap entry", () -> restored.readGapCauses("gateway").contains("store_lost"));
+            waitUntil("the gap entry", () -> countLosses(restored) > lossCount);
         }
     }
 
     @Test
     void reportsARestoredStoreWhoseOtherSpoolTakesOverItsProducer() throws Exception {
+        restoreSettings(0);
         int syslogPort;
         try (GatewayProcess original = new GatewayProcess(cluster, 0)) {
             syslogPort = original.readSettings().syslog().port();
@@ -180,22 +193,22 @@ final class GatewayStoreIT {
         // Without syslog, no restart appends a gap entry as the other producer.
         try (GatewayProcess gateway = new GatewayProcess(
                         cluster, 0, "data_directory = 'adjacent'", "stream = 12000", "syslog.port = 0")
+                .declareNewStore(true)
                 .start()) {
             saveBatch(gateway, "before-backup");
             gateway.kill();
             Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "adjacent", "adjacent-copy");
             saveBatch(gateway.start(), "after-backup");
             gateway.kill();
-            int gapCount;
+            long lossCount;
             try (GatewayProcess changed = new GatewayProcess(cluster, 0, "stream = 11999").start()) {
                 saveBatch(changed, "after-change");
-                assertThat(changed.readLog()).doesNotContain("adjacent does not continue");
-                gapCount = changed.readGapCauses("gateway").size();
+                assertThat(changed.readLog()).doesNotContain("gap entry follows");
+                lossCount = countLosses(changed);
             }
 
             try (GatewayProcess restored = new GatewayProcess(cluster, 0, "data_directory = 'adjacent-copy'").start()) {
-                waitUntil(
-                        "the gap entry", () -> restored.readGapCauses("gateway").size() > gapCount);
+                waitUntil("the gap entry", () -> countLosses(restored) > lossCount);
             }
         } finally {
             new GatewayProcess(cluster, 0, "syslog.port = " + syslogPort).close();
@@ -222,7 +235,7 @@ final class GatewayStoreIT {
             Callable<Integer> sendEntry =
                     () -> gateway.post("/v1/batches", "a", "Content-Type", "text/plain", "Routing-Key", "rollback")
                             .statusCode();
-            gateway.start();
+            gateway.declareNewStore(true).start();
             assertThat(sendEntry.call()).isEqualTo(200);
             gateway.kill();
             Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "current", "rolled-back");
@@ -245,6 +258,7 @@ final class GatewayStoreIT {
     void givesAnEqualBatchWithoutIdsItsOwnEntryAfterARestore() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(
                         cluster, 0, "data_directory = 'unanswered'", "stream = 6000", "http.timeout_seconds = 1")
+                .declareNewStore(true)
                 .start()) {
             Callable<HttpResponse<String>> postWithoutIds = () -> gateway.post(
                     "/v1/batches?id_pointer=/id&on_invalid=save", "{}", "Content-Type", "application/x-ndjson");
@@ -335,6 +349,16 @@ final class GatewayStoreIT {
         gateway.sendSignal("STOP");
         disk.fill();
         gateway.sendSignal("CONT");
+    }
+
+    private static long countLosses(GatewayProcess gateway) throws Exception {
+        return Collections.frequency(gateway.readGapCauses("gateway"), "store_lost");
+    }
+
+    private static void waitUntilCompared(GatewayProcess gateway) throws Exception {
+        for (String shard : List.of("0", "1")) {
+            waitUntil("the check of shard " + shard, () -> gateway.readLog().contains("Shard " + shard + ": compared"));
+        }
     }
 
     /** Also deletes the member's log, which other tests search for timeouts and gap entries. */

@@ -4,6 +4,7 @@ import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.launcher.NodeId;
@@ -31,9 +32,13 @@ final class Pruning {
         archiveAllNodes(cluster, directory, entryCount, (_, _, _) -> {});
     }
 
-    /** Deletes the segments before {@code endIndex}, with their indexes. One more entry must follow them. */
-    static void expireAllNodes(LocalCluster cluster, Path directory, int endIndex) throws Exception {
+    /** Deletes the segments before {@code endIndex}, with their indexes, on all nodes but those of {@code keptMembers}. One more entry must follow them. */
+    static void expireNodes(LocalCluster cluster, Path directory, int endIndex, List<MemberDirectory> keptMembers)
+            throws Exception {
         archiveAllNodes(cluster, directory, endIndex + 1, (genesis, archive, member) -> {
+            if (keptMembers.contains(member)) {
+                return;
+            }
             Auditlog.runSuccessfully(
                     "expire",
                     "--genesis",

@@ -1,0 +1,357 @@
+package org.balvane.auditlog.gateway.store;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.balvane.auditlog.client.AppendException;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.Delivery;
+import org.balvane.auditlog.client.Producer;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.client.seal.Author;
+import org.balvane.auditlog.client.seal.SpooledSeal;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.gateway.store.Database.Table;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers one {@link ShardQueue} exactly once, by choosing the numbering of its entries. An entry is sent only after it and its
+ * numbering are durable, so a restart signs the same leaves again, and the shard answers with the original indexes.
+ */
+final class ShardDelivery implements Delivery.Store {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardDelivery.class);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    /** With {@link #ENTRY_OVERHEAD_BYTES}, this keeps the client's buffer from ever filling. */
+    private static final int MAX_SENT_BYTES =
+            ClientOptions.DEFAULT.maxBufferedBytes() - Limits.MAX_SUBMITTED_BUNDLE_BYTES;
+
+    private final StoreContext context;
+    private final Database database;
+    private final AuditLogClient client;
+    private final ProducerStream stream;
+    private final ShardQueue queue;
+    private final int spool;
+    private final int shard;
+    private final Bytes currentAuthorId;
+    private final Delivery delivery;
+    /** By number, the bytes that each sent entry takes in the spool. */
+    private final Map<Long, Integer> sentLengths = new ConcurrentHashMap<>();
+
+    /**
+     * The end of the entries that an earlier process may have sent. Later ones get a new session nonce, because a copy of
+     * this store may have continued the stored numbering with identical entries.
+     */
+    private final long recoveredEnd;
+
+    /** Used by the delivery thread only: whether this process has called {@link #startNumbering}. */
+    private boolean hasOwnNumbering;
+
+    /** Used by the delivery thread only. The bytes of a sealed entry depend on it, so it changes only with the numbering. */
+    private Bytes numberingAuthorId;
+
+    /** Used by {@link #checkStall} only: the progress at its last call, if the log was ahead of it. */
+    private @Nullable Progress overtakenProgress;
+
+    /** Set by {@link #checkStall} before it closes the producer. */
+    private volatile boolean needsRecovery;
+
+    private volatile @Nullable Producer activeProducer;
+
+    ShardDelivery(StoreContext context, ProducerStream stream, ShardQueue queue) {
+        this.context = context;
+        this.database = context.database();
+        this.client = context.client();
+        this.stream = stream;
+        this.queue = queue;
+        spool = queue.getSpool();
+        shard = queue.getShard();
+        currentAuthorId = client.getConfig().getAuthor().computeId();
+        numberingAuthorId = Objects.requireNonNullElse(
+                database.find(Table.DEFAULT, Progress.encodeAuthorKey(spool, shard)), currentAuthorId);
+        Progress stored = queue.getProgress();
+        // Another member would be recorded as the source of these entries.
+        if (stored != null
+                && stored.next().number() < queue.getDurableEnd()
+                && stored.producer().member() != stream.getId().member()) {
+            throw new FormatException("the spool holds entries of member "
+                    + stored.producer().member() + ", but client is a credential of member "
+                    + stream.getId().member());
+        }
+        recoveredEnd = stored == null ? queue.getDurableEnd() : endStoredNumbering();
+        if (stored != null && stored.next().number() < recoveredEnd) {
+            context.producers().retainCredential(stored.producer().getClientId());
+        }
+        delivery = new Delivery(this, MAX_SENT_BYTES, ENTRY_OVERHEAD_BYTES);
+        delivery.publishEntries(queue.getDurableEnd());
+    }
+
+    /** Returns the end of the entries that the stored numbering covers. It is stored too, so further restarts do not extend it. */
+    private long endStoredNumbering() {
+        Bytes key = Progress.encodeEndKey(spool, shard);
+        Bytes stored = database.find(Table.DEFAULT, key);
+        if (stored != null) {
+            return Decoder.decode(stored, Position::readFrom).number();
+        }
+        Position end = queue.getPosition(queue.getDurableEnd());
+        database.write(batch -> batch.put(Table.DEFAULT, key, end.encode()));
+        return end.number();
+    }
+
+    /** Returns the action that starts sending the entries added so far, to be run once they are durable. */
+    Runnable preparePublication() {
+        long end = queue.getAssignedEnd();
+        return () -> {
+            queue.markDurable(end);
+            delivery.publishEntries(end);
+        };
+    }
+
+    @Override
+    public Entry loadEntry(long number) {
+        Entry spooled = queue.readEntry(number);
+        sentLengths.put(number, spooled.getEncodedLength());
+        return SpooledSeal.bindAuthor(spooled, numberingAuthorId);
+    }
+
+    @Override
+    public CompletableFuture<?> storeReceipt(long number, SavedEntry saved) {
+        return queue.storeReceipt(
+                new Progress(queue.getPosition(number + 1), saved.getProducer(), saved.getProducerState()),
+                Objects.requireNonNull(sentLengths.remove(number)),
+                saved.getIndex(),
+                saved::getReceipt);
+    }
+
+    void deliverForever() throws InterruptedException {
+        boolean isSuperseded = false;
+        String lastProblem = "";
+        while (true) {
+            Throwable problem;
+            try {
+                if (needsRecovery) {
+                    isSuperseded |= !removeSavedEntries();
+                    needsRecovery = false;
+                }
+                Progress start = isSuperseded ? startNumbering() : findNumbering();
+                isSuperseded = false;
+                problem = Objects.requireNonNull(deliverRange(stream, start, Long.MAX_VALUE));
+            } catch (ExecutionException e) {
+                problem = Objects.requireNonNullElse(e.getCause(), e);
+            }
+            // A conflict proves that no remaining entry can be included under its number, so new numbers are safe.
+            isSuperseded |= hasReason(problem, AppendException.Reason.CONFLICT);
+            if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.REJECTED) {
+                queue.recordRejection(new DeliveryRejection(shard, error.getDetail()));
+            }
+            String description = " (" + problem.getMessage() + ")";
+            queue.setProblem(() -> description);
+            if (!lastProblem.equals(problem.getMessage())) {
+                lastProblem = String.valueOf(problem.getMessage());
+                LOG.warn("Shard {}: producer {} keeps its entries and retries: {}", shard, stream.getId(), lastProblem);
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    /**
+     * Interrupts the sender if the log has taken the number of its first entry since the previous call, but no receipt or conflict has
+     * come. A node without the entry's index can give neither. Only one thread may call it.
+     */
+    void checkStall() throws InterruptedException {
+        Progress stalled = queue.getProgress();
+        Producer producer = activeProducer;
+        if (stalled == null || producer == null || queue.findStall().isEmpty()) {
+            return;
+        }
+        if (stalled.equals(overtakenProgress)) {
+            overtakenProgress = null;
+            needsRecovery = true;
+            producer.close();
+            return;
+        }
+        try {
+            if (stream.fetchState(shard, stalled.producer()).get().nextSequence()
+                    > stalled.state().nextSequence()) {
+                overtakenProgress = stalled;
+            }
+        } catch (ExecutionException e) {
+            LOG.debug("Shard {}: cannot check the stall of producer {}", shard, stalled.producer(), e);
+        }
+    }
+
+    private Progress findNumbering() throws ExecutionException, InterruptedException {
+        Progress stored = queue.getProgress();
+        if (hasOwnNumbering) {
+            return Objects.requireNonNull(stored);
+        }
+        if (stored != null && stored.next().number() < recoveredEnd) {
+            if (!numberingAuthorId.equals(currentAuthorId)) {
+                requireReplacementActive();
+                var _ = removeSavedEntries();
+            } else if (stored.producer().equals(stream.getId())) {
+                Throwable problem = deliverRange(stream, stored, recoveredEnd);
+                if (problem != null) {
+                    throw new ExecutionException(problem);
+                }
+            } else if (!finishEarlierProducer(stored)) {
+                var _ = removeSavedEntries();
+            }
+        }
+        return startNumbering();
+    }
+
+    private boolean removeSavedEntries() throws ExecutionException, InterruptedException {
+        return new SavedEntryRecovery(
+                        context,
+                        stream,
+                        queue,
+                        numberingAuthorId,
+                        hasOwnNumbering ? queue.getDurableEnd() : recoveredEnd)
+                .removeSavedEntries();
+    }
+
+    /** Once the shard has replaced the member that signed the recovered entries, no node can commit them any more. */
+    private void requireReplacementActive() throws ExecutionException, InterruptedException {
+        try {
+            int epoch = client.fetchCheckpoint(shard).checkpoint().epoch();
+            if (!Author.fromEpoch(
+                            client.getConfigurations(), epoch, stream.getId().member())
+                    .equals(client.getConfig().getAuthor())) {
+                throw new IOException(
+                        "the shard's epoch is " + epoch + ", in which this client's member is not active");
+            }
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
+        }
+    }
+
+    /** Delivers the recovered entries as the producer that may have sent them. Returns false if it can no longer append. */
+    private boolean finishEarlierProducer(Progress stored) throws ExecutionException, InterruptedException {
+        try {
+            // The current epoch decides whether the earlier credential is still valid.
+            var _ = client.fetchCheckpoint(shard);
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
+        }
+        Throwable problem;
+        try {
+            problem = deliverRange(context.producers().openStream(stored.producer()), stored, recoveredEnd);
+        } catch (IOException | FormatException e) {
+            LOG.warn("Shard {}: cannot append as the earlier producer {}: {}", shard, stored.producer(), e.toString());
+            // Without a rejection by the shard, a node may still hold these entries and commit them later.
+            waitUntilSettled(stored);
+            return false;
+        }
+        if (problem == null || hasReason(problem, AppendException.Reason.CONFLICT)) {
+            return true;
+        }
+        if (hasReason(problem, AppendException.Reason.REJECTED)) {
+            return false;
+        }
+        throw new ExecutionException(problem);
+    }
+
+    /** Waits until the recovered entries are saved, or can no longer be. A lying node can hold them for any time. */
+    private void waitUntilSettled(Progress stored) throws ExecutionException, InterruptedException {
+        long endSequence =
+                stored.state().nextSequence() + recoveredEnd - stored.next().number();
+        String problem =
+                "a node may still hold entries that " + stored.producer().getClientId()
+                        + " signed; revoke that client with 'auditlog revocation', so that they cannot be saved twice";
+        for (boolean isReported = false;
+                stream.fetchState(shard, stored.producer()).get().nextSequence() < endSequence
+                        && !stream.fetchCredentialEnded(shard, stored.producer())
+                                .get()
+                        && !context.producers().fetchIssuerRetired(shard, stored.producer());
+                isReported = true) {
+            if (!isReported) {
+                LOG.error("Shard {} waits: {}", shard, problem);
+                queue.setProblem(() -> " (" + problem + ")");
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private static boolean hasReason(Throwable problem, AppendException.Reason reason) {
+        return problem instanceof AppendException error && error.getReason() == reason;
+    }
+
+    private Progress startNumbering() throws ExecutionException, InterruptedException {
+        Progress stored = queue.getProgress();
+        exchangeProducers(stored);
+        StoreTag tag =
+                Objects.requireNonNullElseGet(StoreTag.find(database, spool, shard), context.continuity()::createTag);
+        long nonce = tag.generateNonce();
+        ProducerState state = stream.fetchSessionStart(shard, nonce).get();
+        try {
+            context.continuity().checkOwnProducer(shard, stored, stream.getId(), state);
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
+        }
+        Progress start = queue.renumberEntries(stream.getId(), state);
+        database.write(batch -> {
+            if (stored != null && !stored.producer().equals(stream.getId())) {
+                batch.put(
+                        Table.DEFAULT,
+                        Progress.encodeFinalStateKey(stored.producer(), shard),
+                        stored.state().encode());
+            }
+            if (state.withSessionNonce(nonce).equals(state)) {
+                batch.put(Table.DEFAULT, Progress.encodeTagKey(spool, shard), tag.encode());
+            }
+            batch.put(Table.DEFAULT, Progress.encodeAuthorKey(spool, shard), currentAuthorId);
+            start.putInto(batch);
+            batch.delete(Table.DEFAULT, Progress.encodeEndKey(spool, shard));
+        });
+        database.sync();
+        numberingAuthorId = currentAuthorId;
+        if (!hasOwnNumbering) {
+            hasOwnNumbering = true;
+            context.continuity().markNumbered(shard);
+        }
+        return start;
+    }
+
+    /** After a change of the stream by 1, another spool may still deliver its backlog as this one's new producer. */
+    private void exchangeProducers(@Nullable Progress stored) throws ExecutionException, InterruptedException {
+        EarlierProducers producers = context.producers();
+        if (stored != null) {
+            producers.getRelease(stored.producer(), shard).complete(null);
+        }
+        for (int other = 0; other < producers.listCurrent().size(); other++) {
+            Progress progress = Progress.find(database, other, shard);
+            if (progress != null && progress.producer().equals(stream.getId())) {
+                producers.getRelease(stream.getId(), shard).get();
+            }
+        }
+    }
+
+    /** See {@link Delivery#deliverRange}. */
+    private @Nullable Throwable deliverRange(ProducerStream source, Progress start, long endNumber)
+            throws InterruptedException {
+        Producer producer = source.openProducer(shard, start.state());
+        activeProducer = producer;
+        try {
+            queue.setProblem(producer::describeLastProblem);
+            return delivery.deliverRange(producer, start.next().number(), endNumber);
+        } finally {
+            activeProducer = null;
+            sentLengths.clear();
+        }
+    }
+}
