@@ -15,8 +15,8 @@ import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
-import tools.jackson.core.JsonPointer;
 import org.balvane.auditlog.gateway.store.StoreTag;
+import tools.jackson.core.JsonPointer;
 
 /**
  * The content of gateway.toml, which docs/gateway.md describes. Paths are relative to that file.

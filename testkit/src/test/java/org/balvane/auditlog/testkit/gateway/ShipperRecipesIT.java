@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The documented settings of rsyslog, under faults on the sender's side. */
 class ShipperRecipesIT {
@@ -110,6 +112,26 @@ class ShipperRecipesIT {
                 assertThat(gateway.readGapCauses("syslog")).contains("record_torn");
                 SyslogGapsIT.waitUntilCovered(gateway, "record_torn", receivedMillis);
                 SyslogGapsIT.waitUntilCovered(gateway, "record_torn", spooledMillis);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rm auditlog/*.segment", "rm -r auditlog", "sed -i '/to be lost/d' auditlog/*.segment"})
+    void rsyslogReportsMessagesThatHaveLeftItsSpool(String command) throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3)) {
+            long spooledMillis;
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("to be lost"));
+                GatewayProcess.waitUntil("the spooled message", () -> rsyslog.hasSpooled("to be lost"));
+                spooledMillis = System.currentTimeMillis();
+                rsyslog.terminate();
+            }
+            Commands.runSuccessfully(directory, "sh", "-c", command);
+
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway.start(), gateway.getFile("sender.pem"))) {
+                SyslogGapsIT.waitUntilCovered(gateway, "record_torn", spooledMillis);
+                rsyslog.terminate();
             }
         }
     }

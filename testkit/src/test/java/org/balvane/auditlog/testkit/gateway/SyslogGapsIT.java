@@ -122,6 +122,46 @@ class SyslogGapsIT {
     }
 
     @Test
+    void appendsOneGapEntryForARepeatedLossReport() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
+            for (String report : List.of("1000 first", "1000 first", "1000 second")) {
+                try (SSLSocket socket = openRelp(gateway, issueSender(gateway, 41, 1))) {
+                    sendRelp(socket, "crash", report);
+                    sendRelp(socket, "close", "");
+                }
+            }
+
+            assertThat(gateway.readOwnEntries("auditlog:gap"))
+                    .filteredOn(gap -> gap.contains("\"from_millis\":1000,"))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void refusesPlainSyslogByDefaultWithAGapEntryAndTakesRelp() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1)) {
+            String settings = Files.readString(gateway.getSettingsFile());
+            Files.writeString(gateway.getSettingsFile(), settings.replace("allow_plain = true", ""));
+            gateway.start();
+            Files.writeString(gateway.getSettingsFile(), settings);
+            try (SSLSocket socket = connectSyslog(gateway, issueSender(gateway, 42, 1))) {
+                long connectedMillis = System.currentTimeMillis();
+                socket.getOutputStream().write(frame("<13>plain"));
+
+                waitUntilCovered(gateway, "sender_refused", connectedMillis);
+                GatewayProcess.waitUntil("the problem", () -> gateway.readMetric(PROBLEM_GAUGE) == 1);
+                assertThat(gateway.runCheck().expectExitCode(2).output()).contains("syslog.allow_plain");
+            }
+
+            try (SSLSocket socket = openRelp(gateway, issueSender(gateway, 42, 1))) {
+                sendRelp(socket, "syslog", "process=A id=1 <13>acknowledged");
+                sendRelp(socket, "close", "");
+            }
+            assertThat(gateway.readOwnEntries("CN=client-42,O=gateway")).containsExactly("<13>acknowledged");
+        }
+    }
+
+    @Test
     void endsASilentRelpSessionAndCoversItIfAnotherProcessReplacesIt() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start();
                 SSLSocket silent = openRelp(gateway, issueSender(gateway, 8, 1))) {
