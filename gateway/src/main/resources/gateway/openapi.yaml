@@ -139,12 +139,16 @@ paths:
   /v1/lookup:
     get:
       operationId: findEntries
-      summary: Returns the verified entries of one routing key, for up to 8 MiB or 20 seconds. Needs the permission read.
+      summary: Returns the verified entries of a patient or routing key, for up to 8 MiB or 20 seconds. Needs the permission read.
       parameters:
-        - {name: Routing-Key, in: header, required: true, schema: {type: string, maxLength: 256}}
-        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: Routing-Key, in: header, required: true, description: Repeat it for other names of one person., schema: {type: string, maxLength: 256}}
+        - {name: since, in: query, description: When the events happened., schema: {type: string, format: date-time}}
         - {name: until, in: query, description: Exclusive., schema: {type: string, format: date-time}}
-        - {name: complete, in: query, description: Examine every entry instead of asking an index., schema: {type: boolean, default: false}}
+        - {name: saved_since, in: query, description: Limits the scope by when entries were saved., schema: {type: string, format: date-time}}
+        - {name: saved_until, in: query, description: Exclusive., schema: {type: string, format: date-time}}
+        - {name: member, in: query, description: Limits the scope to these members' names or numbers., schema: {type: array, items: {type: string}}}
+        - {name: exclude_source, in: query, description: "Sources whose gaps and unkeyed records the verdict does not cover; * for all.", schema: {type: array, items: {type: string}}}
+        - {name: complete, in: query, description: "If false, an unverified index is asked, and the answer is never complete.", schema: {type: boolean, default: true}}
         - {name: Lookup-Cursor, in: header, description: The cursor of the previous page., schema: {type: string}}
         - $ref: "#/components/parameters/Limit"
       responses:
@@ -160,6 +164,9 @@ paths:
                     properties:
                       verdict: {type: string}
                       complete: {type: boolean}
+                      match_count: {type: integer, format: int64}
+                      scope: {type: object, description: The query and the searched range of each shard.}
+                      omissions: {type: array, items: {type: object}, description: "Why matches may be missing: kind, member, source, count, shard, index and detail."}
                       cursor: {description: A string or null.}
         default:
           $ref: "#/components/responses/Problem"
@@ -366,6 +373,7 @@ components:
       properties:
         shard: {type: integer}
         index: {type: integer, format: int64}
+        event: {type: integer, description: "In a lookup, if entry is only this event of the stored entry."}
         member: {type: integer}
         producer: {type: string}
         sequence: {type: integer, format: int64}

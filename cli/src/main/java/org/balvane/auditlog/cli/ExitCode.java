@@ -6,6 +6,9 @@ public final class ExitCode {
     public static final int VERIFICATION_FAILED = 1;
     public static final int BAD_INPUT = 2;
 
+    /** A lookup may lack matches. As after bad input, only other options or sources give another result. */
+    public static final int INCOMPLETE = BAD_INPUT;
+
     /** The request was refused or the service is unavailable; a retry is safe. */
     public static final int UNAVAILABLE = 3;
 

@@ -14,11 +14,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.Lookup;
+import org.balvane.auditlog.client.lookup.LookupQuery;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.Match;
 import org.balvane.auditlog.client.seal.AutomaticSealing;
 import org.balvane.auditlog.client.seal.EntryView;
-import org.balvane.auditlog.client.seal.KeyTagger;
-import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ClientId;
@@ -217,21 +219,16 @@ public final class AuditLogClient implements AutoCloseable {
         return new LogReader(getShard(shard), readOptions);
     }
 
-    /**
-     * Prepares a lookup that covers every receipt issued so far. A client with a tag secret also finds the entries that its
-     * member sealed; the key is then confidential, so only the home node's index is asked.
-     */
-    public KeyLookup openLookup(KeyQuery query) throws IOException, VerificationException, InterruptedException {
-        int shard = computeShard(query.key());
-        SealingDirectory sealing = config.getSealingDirectory();
-        List<KeyTagger> taggers = sealing.hasTagSecret() ? List.of(sealing.createTagger(getShardCount())) : List.of();
-        KeyMatcher matcher = new KeyMatcher(query.key(), taggers, sealing.createOpener());
-        return new KeyLookup(
-                getShard(shard),
-                query,
-                matcher,
-                sealing.author() == null ? List.of() : matcher.getStoredKeys(),
-                fetchCheckpoint(shard));
+    /** Runs a lookup with the keys of this client's sealing directory. It covers every receipt issued so far. */
+    public LookupVerdict findMatches(LookupQuery query, Match.Sink sink)
+            throws IOException, VerificationException, InterruptedException {
+        return findMatches(query, new KeyRing(List.of(config.getSealingDirectory())), sink);
+    }
+
+    /** Runs a lookup with {@code keys}, which may be those of several members. */
+    public LookupVerdict findMatches(LookupQuery query, KeyRing keys, Match.Sink sink)
+            throws IOException, VerificationException, InterruptedException {
+        return Lookup.findMatches(new SearchableCluster(this, keys), query, keys, sink);
     }
 
     /** Returns a checkpoint that covers every receipt issued so far. */

@@ -70,6 +70,17 @@ public final class LogEntry {
                 .name();
     }
 
+    public EntryMetadata getMetadata() {
+        return new EntryMetadata(
+                getShard(),
+                index,
+                getTimeMillis(),
+                leaf.producer(),
+                leaf.sequence(),
+                findMemberName(configurations),
+                null);
+    }
+
     /** Returns the epoch of the entry's block. */
     public int getEpoch() {
         return header.epoch();

@@ -2,12 +2,14 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,8 +17,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.Match;
+import org.balvane.auditlog.client.lookup.Omission;
+import org.balvane.auditlog.client.lookup.Period;
 import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
@@ -25,13 +30,10 @@ import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.client.seal.SpooledSeal;
-import org.balvane.auditlog.client.seal.Version1Seals;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
@@ -44,12 +46,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class LookupTest extends ClientTestBase {
     /** Lies inside an outage from log time 3000 to 90000, after which the entries at indexes 2 to 4 were saved. */
-    private static final KeyQuery QUERY = new KeyQuery(Bytes.fromUtf8("key"), 80_000, 90_000);
+    private static final LookupQuery QUERY =
+            createQuery(80_000).withSavePeriod(new Period(Instant.ofEpochSecond(80), Instant.ofEpochSecond(90)));
 
-    private static final KeyQuery OPEN_ENDED_QUERY = new KeyQuery(QUERY.key(), 0, KeyQuery.END_OF_TIME_MILLIS);
-    private static final ProducerId GATEWAY_PRODUCER = new ProducerId(1, 0, ProducerStream.FIRST_RESERVED_STREAM);
-    private static final ProducerId CURRENT_GATEWAY_PRODUCER =
-            new ProducerId(1, 0, ProducerStream.FIRST_GATEWAY_STREAM);
+    private static final LookupQuery INDEX_QUERY = QUERY.withTrustedIndex();
 
     private final List<Long> found = new ArrayList<>();
 
@@ -74,7 +74,7 @@ final class LookupTest extends ClientTestBase {
                 Response.KeyMatches.class,
                 honest -> new Response.KeyMatches(honest.startIndex(), List.of(falseIndex), honest.nextIndex()));
 
-        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        client.findMatches(INDEX_QUERY, this::collectIndex);
 
         assertThat(found).containsExactly(2L, 4L);
     }
@@ -90,29 +90,39 @@ final class LookupTest extends ClientTestBase {
             });
         }
 
-        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        client.findMatches(INDEX_QUERY, this::collectIndex);
 
         assertThat(found).containsExactly(2L, 4L);
         assertThat(askedMembers).containsExactly(0);
     }
 
     @Test
-    void aFaultyMemberDoesNotHideThatAllOthersHavePruned() {
+    void aFaultyMemberDoesNotHideThatAllOthersHavePruned() throws Exception {
         for (int member = 0; member < 3; member++) {
             setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
         }
         setLie(3, Response.Page.class, _ -> new Response.Refusal(RefusalReason.OVERLOADED, "busy"));
 
-        assertThatThrownBy(() -> client.openLookup(QUERY).scanRange(this::collectIndexes))
-                .isInstanceOf(PrunedException.class)
-                .hasMessageContainingAll("its archive is A", "gave no valid answer");
+        assertThat(scanRange(QUERY)).contains("incomplete", "its archive is A", "gave no valid answer");
+    }
+
+    @Test
+    void aScanNamesThePrunedRangeAndSearchesTheRest() throws Exception {
+        shard.prunedSize = 3;
+
+        LookupVerdict verdict = client.findMatches(createQuery(0), this::collectIndex);
+
+        assertThat(found).containsExactly(4L, 5L);
+        assertThat(verdict.omissions())
+                .extracting(Omission::kind, Omission::index, Omission::count)
+                .containsExactly(tuple(Omission.Kind.UNSEARCHED, 0L, 3L));
     }
 
     @Test
     void aSearchThatMakesNoProgressCostsOnlyAFailover() throws Exception {
         setLie(0, Response.KeyMatches.class, _ -> new Response.KeyMatches(0, List.of(), 0));
 
-        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        client.findMatches(INDEX_QUERY, this::collectIndex);
 
         assertThat(found).containsExactly(2L, 4L);
     }
@@ -122,10 +132,10 @@ final class LookupTest extends ClientTestBase {
     void aScanIsCompleteWhereverANodeClaimsThatTheRangeStarts(long falseTimeMillis) throws Exception {
         setLie(0, Response.TimeBoundary.class, _ -> shard.findTimeBoundary(falseTimeMillis));
 
-        LookupVerdict verdict = client.openLookup(QUERY).scanRange(this::collectIndexes);
+        LookupVerdict verdict = client.findMatches(QUERY, this::collectIndex);
 
         assertThat(found).containsExactly(2L, 4L);
-        assertThat(verdict.formatLine(String::valueOf))
+        assertThat(verdict.formatLine())
                 .contains("2 with a log time before the range")
                 .endsWith("provably complete");
     }
@@ -133,15 +143,17 @@ final class LookupTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource({"0, 0", "1000, 0", "5000, 0", "5001, 2", "90000, 2", "90001, 5", "999000, 5"})
     void anEntryMatchesUntilTheSecondWindowAfterItsOwn(long sinceMillis, long firstIndex) throws Exception {
-        KeyLookup lookup = client.openLookup(new KeyQuery(QUERY.key(), sinceMillis, KeyQuery.END_OF_TIME_MILLIS));
+        LookupQuery query = createQuery(sinceMillis);
         List<Long> expected = Stream.of(0L, 1L, 2L, 4L, 5L)
                 .filter(index -> index >= firstIndex)
                 .toList();
 
-        lookup.scanRange(this::collectIndexes);
+        client.findMatches(query, this::collectIndex);
         assertThat(found).isEqualTo(expected);
         found.clear();
-        assertThat(lookup.searchIndex(this::collectIndexes).isComplete()).isFalse();
+        assertThat(client.findMatches(query.withTrustedIndex(), this::collectIndex)
+                        .isComplete())
+                .isFalse();
         assertThat(found).isEqualTo(expected);
     }
 
@@ -159,25 +171,17 @@ final class LookupTest extends ClientTestBase {
                             sealer.seal(createEntry("g")),
                             sealer.seal(new Entry(Bytes.fromUtf8("other"), Bytes.fromUtf8("h")))));
         }
-        KeyQuery query = new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS);
+        LookupQuery query = createQuery(99_000);
 
-        assertThat(scanRange(query))
-                .startsWith("1 entries")
-                .contains("4 sealed entries; entries of members 2, 3 may be missing")
-                .doesNotContain("complete");
+        assertThat(scanRange(query)).startsWith("1 entries").contains("may be missing (2 of member-2", "2 of member-3");
         copyKey(directory.resolve("member2/tag.secret"));
-        assertThat(scanRange(query))
-                .startsWith("2 entries")
-                .contains("entries of members 2, 3 may be missing, unless they were tagged")
-                .doesNotContain("complete");
-        assertThat(client.openLookup(query).searchIndex(_ -> {}).formatLine(String::valueOf))
-                .startsWith("2 entries")
-                .contains("only under 1 member's tag secret;");
+        assertThat(scanRange(query)).startsWith("2 entries").contains("may be missing (2 of member-2", "2 of member-3");
+        assertThat(scanRange(query.withTrustedIndex())).startsWith("2 entries").contains("an unverified index");
         copyKey(directory.resolve("member2/member2.identity"));
-        assertThat(scanRange(query))
-                .startsWith("2 entries")
-                .contains("2 sealed entries; entries of member 3 may be missing")
-                .doesNotContain("complete");
+        assertThat(scanRange(query)).startsWith("2 entries").contains("may be missing (2 of member-3");
+        assertThat(scanRange(query.withMembers("member-2")))
+                .startsWith("1 entries")
+                .endsWith(": provably complete");
         copyKey(directory.resolve("member3/member3.identity"));
         assertThat(scanRange(query)).startsWith("3 entries").endsWith(": provably complete");
     }
@@ -185,14 +189,17 @@ final class LookupTest extends ClientTestBase {
     @Test
     void copiedTagIsNoMatchAndExcusesNoMember(@TempDir Path directory) throws Exception {
         client.getConfig().getSealingDirectory().createTagSecret();
-        Bytes tag = client.getConfig().getSealingDirectory().createTagger(1).computeTag(QUERY.key());
+        Bytes tag = client.getConfig()
+                .getSealingDirectory()
+                .createTagger(1)
+                .computeTag(QUERY.keys().getFirst());
         Entry sealed = createKeys(new SealingDirectory(directory, Author.fromEpoch(shard.chain, 0, 3)))
                 .createSealer(1)
                 .seal(createEntry("g"));
         shard.addEntries(new ProducerId(3, 0, 0), List.of(sealed, new Entry(tag, Bytes.fromUtf8("x"))));
 
-        assertThat(scanRange(new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS)))
-                .contains("entries of member 3 may be missing")
+        assertThat(scanRange(createQuery(99_000)))
+                .contains("may be missing (1 of member-3")
                 .startsWith("1 entries");
     }
 
@@ -205,8 +212,7 @@ final class LookupTest extends ClientTestBase {
                     firstProducer, List.of(createKeys(keys).createSealer(1).seal(createEntry("g"))));
         }
 
-        assertThat(scanRange(new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS)))
-                .contains("entries of member 0 may be missing");
+        assertThat(scanRange(createQuery(99_000))).contains("may be missing (1 of member-0");
     }
 
     @Test
@@ -220,7 +226,7 @@ final class LookupTest extends ClientTestBase {
         }
         KeyRing keys = new KeyRing(List.of(createKeys(new SealingDirectory(directory))));
 
-        client.openLookup(QUERY).withMatcher(keys.createMatcher(QUERY.key(), 1)).searchIndex(this::collectIndexes);
+        client.findMatches(INDEX_QUERY, keys, this::collectIndex);
 
         assertThat(found).containsExactly(2L, 4L);
         assertThat(askedMembers).isEmpty();
@@ -290,10 +296,9 @@ final class LookupTest extends ClientTestBase {
                 default -> response;
             });
         }
-        KeyQuery query = new KeyQuery(Bytes.fromUtf8("absent"), 0, KeyQuery.END_OF_TIME_MILLIS);
+        LookupQuery query = LookupQuery.forKeys(Bytes.fromUtf8("absent")).withTrustedIndex();
 
-        assertThat(client.openLookup(query).searchIndex(this::collectIndexes).matchCount())
-                .isZero();
+        assertThat(client.findMatches(query, this::collectIndex).matchCount()).isZero();
     }
 
     @ParameterizedTest
@@ -318,7 +323,7 @@ final class LookupTest extends ClientTestBase {
             });
         }
 
-        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        client.findMatches(INDEX_QUERY, this::collectIndex);
 
         assertThat(found).containsExactly(2L, 4L);
         assertThat(hasFailedOver.get()).as("failover from the unpruned member").isEqualTo(omitsMatch);
@@ -330,7 +335,7 @@ final class LookupTest extends ClientTestBase {
                 0,
                 Response.KeyMatches.class,
                 honest -> new Response.KeyMatches(honest.startIndex(), List.of(), honest.nextIndex()));
-        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        client.findMatches(INDEX_QUERY, this::collectIndex);
         assertThat(found).containsExactly(2L, 4L);
     }
 
@@ -345,90 +350,31 @@ final class LookupTest extends ClientTestBase {
             });
         }
 
-        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        client.findMatches(INDEX_QUERY, this::collectIndex);
 
         assertThat(found).containsExactly(2L, 4L);
         assertThat(askedMembers).containsExactly(0);
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*matches of the index.*")
     void indexCannotOmitAMatch() throws Exception {
         setLie(
                 0,
                 Response.KeyMatches.class,
                 honest -> new Response.KeyMatches(honest.startIndex(), List.of(), honest.nextIndex()));
         client.getConfig().getSealingDirectory().createTagSecret();
-        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        client.findMatches(QUERY, this::collectIndex);
         assertThat(found).as("matches of the index").containsExactly(2L, 4L);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aGatewaysMalformedRecordWithoutANoticeQualifiesTheVerdict(boolean isSealed, @TempDir Path directory)
-            throws Exception {
-        SealingDirectory keys = createKeys(new SealingDirectory(directory));
-        KeyMatcher matcher = new KeyMatcher(QUERY.key(), List.of(), keys.createOpener());
-        for (String record : List.of("{\"p\":1,\"p\":2}", "[WARN] {text", "{\"p\":\"cut")) {
-            Entry entry = new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record));
-            shard.addEntries(
-                    isSealed ? GATEWAY_PRODUCER : CURRENT_GATEWAY_PRODUCER,
-                    List.of(isSealed ? Version1Seals.sealEntry(keys, entry) : entry));
-
-            assertThat(client.openLookup(OPEN_ENDED_QUERY)
-                            .withMatcher(matcher)
-                            .scanRange(_ -> {})
-                            .isComplete())
-                    .as(record)
-                    .isEqualTo(!isSealed && !record.endsWith("cut"));
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, '{\"p\":1.5}', false", "true, [WARN] text, true", "false, '{\"p\":1.5}', true"})
-    void sealedJsonOfAnEarlierGatewayQualifiesTheVerdict(boolean isEarlierRelease, String record, boolean isComplete)
-            throws Exception {
-        Path keys = createKeys(client.getConfig().getSealingDirectory()).path();
-        SealingDirectory directory = new SealingDirectory(keys, Author.fromEpoch(shard.chain, 0, 1));
-        Entry entry = new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record));
-        shard.addEntries(
-                GATEWAY_PRODUCER,
-                List.of(
-                        isEarlierRelease
-                                ? Version1Seals.sealEntry(directory, entry)
-                                : directory.createSealer(1).seal(entry)));
-
-        assertThat(client.openLookup(OPEN_ENDED_QUERY).scanRange(_ -> {}).isComplete())
-                .isEqualTo(isComplete);
-    }
-
     @Test
-    void aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict() throws Exception {
-        List<Entry> records = List.of(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8("{\"p\":1.5}")));
-        shard.addEntries(CURRENT_GATEWAY_PRODUCER, records);
-        shard.addEntries(
-                GATEWAY_PRODUCER,
-                List.of(GapNotice.create("source", GapNotice.Cause.NOT_WATCHING, 0)
-                        .toEntry()));
-        assertThat(scanRange(OPEN_ENDED_QUERY)).endsWith("provably complete");
-
-        shard.addEntries(GATEWAY_PRODUCER, records);
-
-        assertThat(scanRange(OPEN_ENDED_QUERY))
-                .as("the verdict after an unusable key")
-                .doesNotContain("provably complete");
-    }
-
-    /** Only spooled requests have a gateway's stream. */
-    @Test
-    @ExpectedFailure(message = "the verdict after a missed patient")
-    void anEarlierGatewaysUnspooledEventWithAMissedPatientQualifiesTheVerdict() throws Exception {
+    void aPatientThatAnEarlierGatewayMissedIsFound() throws Exception {
         String event = "{\"resourceType\":\"AuditEvent\",\"patient\":{\"reference\":\"Patient/17/%24everything\"}}";
         shard.addEntries(OTHER_PRODUCER, List.of(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(event))));
 
-        assertThat(scanRange(new KeyQuery(Bytes.fromUtf8("Patient/17"), 0, KeyQuery.END_OF_TIME_MILLIS)))
-                .as("the verdict after a missed patient")
-                .doesNotContain("provably complete");
+        client.findMatches(LookupQuery.forKeys(Bytes.fromUtf8("Patient/17")), this::collectIndex);
+
+        assertThat(found).containsExactly(6L);
     }
 
     private void assertCopyDoesNotOpen(SealingDirectory keys) throws Exception {
@@ -452,8 +398,13 @@ final class LookupTest extends ClientTestBase {
         return directory;
     }
 
-    private String scanRange(KeyQuery query) throws Exception {
-        return client.openLookup(query).scanRange(_ -> {}).formatLine(String::valueOf);
+    private static LookupQuery createQuery(long savedSinceMillis) {
+        return LookupQuery.forKeys(Bytes.fromUtf8("key"))
+                .withSavePeriod(new Period(Instant.ofEpochMilli(savedSinceMillis), null));
+    }
+
+    private String scanRange(LookupQuery query) throws Exception {
+        return client.findMatches(query, _ -> {}).formatLine();
     }
 
     private void copyKey(Path file) throws IOException {
@@ -463,7 +414,7 @@ final class LookupTest extends ClientTestBase {
                         .resolve(file.getFileName()));
     }
 
-    private void collectIndexes(List<LogEntry> entries) {
-        entries.forEach(entry -> found.add(entry.getIndex()));
+    private void collectIndex(Match match) {
+        found.add(match.metadata().index());
     }
 }

@@ -80,6 +80,7 @@ final class MockShard implements AutoCloseable {
     final List<Entry> entries = new CopyOnWriteArrayList<>();
     volatile ConfigurationChain chain;
     volatile long receiptDelayMillis;
+    volatile long prunedSize;
     /** Applies to member 0 only. */
     volatile long pageDelayMillis;
 
@@ -279,6 +280,8 @@ final class MockShard implements AutoCloseable {
                 List.of(new Response.ProducerEnd(getProducerState(producer)));
             case Request.GetSessionStart(ProducerId producer, long nonce) ->
                 List.of(new Response.ProducerEnd(getProducerState(producer).withSessionNonce(nonce)));
+            case Request.Read read
+            when read.firstIndex() < prunedSize -> List.of(new Response.Refusal(RefusalReason.PRUNED, "pruned"));
             case Request.Read read ->
                 List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
             case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));

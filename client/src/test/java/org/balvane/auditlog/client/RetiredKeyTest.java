@@ -3,9 +3,12 @@ package org.balvane.auditlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.balvane.auditlog.client.lookup.LookupQuery;
+import org.balvane.auditlog.client.lookup.Period;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.BlockHeader;
@@ -75,9 +78,10 @@ final class RetiredKeyTest extends ClientTestBase {
                 0,
                 Response.TimeBoundary.class,
                 _ -> new Response.TimeBoundary(forgeRange(2, Hash.ZERO, timeMillis.decrementAndGet())));
-        KeyQuery query = new KeyQuery(createEntry("b").key(), 5000, KeyQuery.END_OF_TIME_MILLIS);
+        LookupQuery query =
+                LookupQuery.forKeys(createEntry("b").key()).withSavePeriod(new Period(Instant.ofEpochSecond(5), null));
 
-        assertThat(client.openLookup(query).scanRange(_ -> {}).matchCount()).isEqualTo(2);
+        assertThat(client.findMatches(query, _ -> {}).matchCount()).isEqualTo(2);
     }
 
     @Test

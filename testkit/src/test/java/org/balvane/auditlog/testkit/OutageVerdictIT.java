@@ -79,11 +79,12 @@ final class OutageVerdictIT {
         softly.assertThat(statusInOutage.get("leader").isNull())
                 .as("no leader in %s", statusInOutage)
                 .isTrue();
-        for (String mode : List.of("--timeout=30", "--complete")) {
-            softly.assertThat(Auditlog.runSuccessfully(
-                            "lookup", "--client", getClientFile(), "--key", "patient", "--since", since, mode))
+        for (String mode : List.of("--trust-index", "--complete")) {
+            softly.assertThat(LookupOutput.parse(Auditlog.run(
+                                    "lookup", "--client", getClientFile(), "--key", "patient", "--since", since, mode))
+                            .matches())
                     .as("lookup %s", mode)
-                    .hasLineCount(1);
+                    .hasSize(1);
         }
         softly.assertAll();
     }

@@ -181,12 +181,10 @@ final class StoredHistoryIT {
             server.writeObject(key, original);
             runOnS3("prune", settings, future, data).expectExitCode(0);
             assertThat(listSegments(SUBJECT)).isEmpty();
-            for (String mode : List.of("--complete", "--format=json")) {
-                assertThat(runOnS3("lookup", settings, "--key=", mode)
-                                .expectExitCode(0)
-                                .output())
-                        .hasLineCount(ENTRY_COUNT);
-            }
+            assertThat(LookupOutput.parse(runOnS3("lookup", settings, "--key="))
+                            .expectOmissions()
+                            .matches())
+                    .hasSize(ENTRY_COUNT);
             Path member = cluster.getDirectory().getMember(SUBJECT.member()).path();
             assertThat(runOnS3("expire", settings, "--directory", member, "--shard=0", "--before-index=700", "--delete")
                             .expectExitCode(0)

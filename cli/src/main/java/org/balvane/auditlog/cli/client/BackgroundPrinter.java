@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.balvane.auditlog.cli.StandardOutput;
-import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.client.seal.KeyRing;
@@ -25,12 +24,12 @@ final class BackgroundPrinter {
         this.printer = printer;
     }
 
-    /** Returns false if the consumer stopped reading. The pages before a failure of {@code source} are printed. */
-    static boolean printAll(LogSource log, KeyRing keys, OutputFormat format, Source source)
+    /** The pages before a failure of {@code source} are printed. */
+    static void printAll(KeyRing keys, OutputFormat format, Source source)
             throws IOException, VerificationException, InterruptedException {
         StandardOutput output = new StandardOutput();
-        BackgroundPrinter printer = new BackgroundPrinter(
-                new EntryPrinter(output, keys.createOpener(), format.createFormat(log::getConfigurations)));
+        BackgroundPrinter printer =
+                new BackgroundPrinter(new EntryPrinter(output, keys.createOpener(), format.getEntryFormat()));
         try {
             output.write(format.getHeader().getBytes(StandardCharsets.UTF_8));
             try {
@@ -38,9 +37,8 @@ final class BackgroundPrinter {
             } finally {
                 printer.flush();
             }
-            return true;
         } catch (StandardOutput.BrokenPipeException _) {
-            return false;
+            // As with other filters, a consumer such as head may stop reading.
         }
     }
 

@@ -1,33 +1,42 @@
 package org.balvane.auditlog.cli.client;
 
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.PrintableText;
+import org.balvane.auditlog.cli.StandardOutput;
 import org.balvane.auditlog.cli.source.LogSource;
-import org.balvane.auditlog.client.KeyQuery;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
-import org.balvane.auditlog.client.lookup.MemberNames;
+import org.balvane.auditlog.client.lookup.Omission;
+import org.balvane.auditlog.client.lookup.Period;
+import org.balvane.auditlog.client.seal.EntryFormat;
 import org.balvane.auditlog.client.seal.KeyRing;
-import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "lookup", description = "Prints the verified entries of one routing key in a time range, as read does.")
+@Command(
+        name = "lookup",
+        description =
+                "Prints the verified entries of a patient or routing key, and a verdict. Exits with 0 only if none can be missing.")
 public final class LookupCommand implements Callable<Integer> {
+    private static final int OUTPUT_BUFFER_BYTES = 64 * 1024;
+
     @Spec
     CommandSpec spec;
 
@@ -37,95 +46,124 @@ public final class LookupCommand implements Callable<Integer> {
     @Option(names = "--format", paramLabel = "FORMAT", description = OutputFormat.DESCRIPTION)
     OutputFormat format = OutputFormat.JSON;
 
-    @Option(names = "--key", required = true, paramLabel = "K", description = "The routing key.")
-    String key;
+    @Option(
+            names = "--key",
+            required = true,
+            paramLabel = "K",
+            description =
+                    "A patient's reference or identifier, or a routing key. Repeat it for other names of one person.")
+    List<String> keys;
 
     @Option(
             names = "--since",
             paramLabel = "TIME",
-            description = "The start of the range in which the entries were saved, in ISO 8601.")
-    Instant since = Instant.EPOCH;
+            description = "The start of the period in which the events happened, in ISO 8601.")
+    @Nullable
+    Instant since;
 
-    @Option(names = "--until", paramLabel = "TIME", description = "The exclusive end of that range, in ISO 8601.")
+    @Option(names = "--until", paramLabel = "TIME", description = "The exclusive end of that period.")
     @Nullable
     Instant until;
 
-    @Option(names = "--complete", description = "Examine every entry of the time range, and open the sealed ones.")
-    boolean complete;
-
-    // Saves about two thirds of a long scan's CPU time. It is off because it misses an entry that its own member filed
-    // under a false tag; turn it on for a long range when members are trusted that far. See journal/archive-queries.md.
     @Option(
-            names = "--tags-only",
-            description =
-                    "With --complete: compare sealed entries by tag instead of opening each. Nearly as fast as 'audit', but trusts each member to tag its entries correctly.")
-    boolean tagsOnly;
+            names = "--saved-since",
+            paramLabel = "TIME",
+            description = "Search only the entries saved from this time on.")
+    @Nullable
+    Instant savedSince;
 
-    // Takes seconds for any range, while the default reads about 1 GB/s. It is off because a forged index can omit
-    // entries; turn it on for a long range in an archive that nobody else can write. See
-    // journal/one-index-omits-matches.md.
+    @Option(
+            names = "--saved-until",
+            paramLabel = "TIME",
+            description = "Search only the entries saved before this time.")
+    @Nullable
+    Instant savedUntil;
+
+    @Option(
+            names = "--member",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            paramLabel = "M",
+            description = "Search only the entries of this member, by name or number. Repeatable.")
+    List<String> members = List.of();
+
+    @Option(
+            names = "--exclude-source",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            paramLabel = "NAME",
+            description =
+                    "Leave this source's gaps and unkeyed records out of the verdict; '*' for all sources. Repeatable.")
+    List<String> excludedSources = List.of();
+
+    // Takes seconds on a log of any size, while the default reads all of it. It is off because a forged index can omit
+    // entries; turn it on for a first look. See journal/lookup-verdicts.md.
     @Option(
             names = "--trust-index",
-            description =
-                    "In an archive, without --complete: read only the entries that its indexes name. A forged index can omit entries.")
+            description = "Read only the entries that an unverified index names. The result is never complete.")
     boolean trustsIndex;
 
-    private LogSource.@Nullable LookupResult result;
+    @Option(
+            names = "--complete",
+            description = "Examine every entry. This is the default, and overrides --trust-index.")
+    boolean complete;
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
-        KeyQuery query =
-                KeyQuery.create(KeyArgument.parseKey(key), since, Objects.requireNonNullElse(until, Instant.MAX));
-        LookupVerdict.Method method = complete
-                ? LookupVerdict.Method.SCAN
-                : trustsIndex ? LookupVerdict.Method.INDEX : LookupVerdict.Method.KEY_SCAN;
+        LookupQuery query = new LookupQuery(
+                keys.stream().map(KeyArgument::parseKey).toList(),
+                new Period(since, until),
+                new Period(savedSince, savedUntil),
+                members,
+                excludedSources,
+                trustsIndex && !complete);
         try (LogSource source = sourceOptions.openSource()) {
-            KeyRing keys = sourceOptions.openKeys(source);
-            KeyMatcher matcher = keys.createMatcher(
-                    query.key(), source.getConfigurations().getNewest().shardCount());
-            if (BackgroundPrinter.printAll(
-                    source,
-                    keys,
-                    format,
-                    printer -> result = source.findEntries(
-                            query, tagsOnly ? matcher.withoutIdentities() : matcher, method, printer::print))) {
-                printVerdict(Objects.requireNonNull(result), keys, source.getConfigurations());
+            LookupVerdict verdict = printMatches(source, query, sourceOptions.openKeys(source));
+            PrintWriter errors = spec.commandLine().getErr();
+            verdict.omissions().stream()
+                    .flatMap(omission -> findHint(omission.kind()).stream())
+                    .distinct()
+                    .forEach(hint -> errors.println("hint: " + hint));
+            errors.println(PrintableText.formatText(Bytes.fromUtf8(verdict.formatLine())));
+            if (verdict.omissions().stream().anyMatch(omission -> omission.kind() == Omission.Kind.UNAVAILABLE)) {
+                return ExitCode.UNAVAILABLE;
             }
+            return verdict.isComplete() ? ExitCode.SUCCESS : ExitCode.INCOMPLETE;
+        } catch (StandardOutput.BrokenPipeException _) {
+            spec.commandLine().getErr().println("incomplete: standard output was closed before the verdict");
+            return ExitCode.INCOMPLETE;
         }
-        return ExitCode.SUCCESS;
     }
 
-    private void printVerdict(LogSource.LookupResult found, KeyRing keys, ConfigurationChain chain) {
-        String owners = sourceOptions.hasSealingDirectories()
-                ? keys.directories().stream()
-                        .filter(SealingDirectory::hasTagSecret)
-                        .map(directory -> describeOwner(directory, chain))
-                        .distinct()
-                        .collect(Collectors.joining(", "))
-                : "";
-        String verdict = found.verdict()
-                .formatLine(
-                        new MemberNames(chain)::formatMember,
-                        found.sourceDescription() + (owners.isEmpty() ? "" : ", with the tag secrets of " + owners),
-                        found.omissions());
-        if (format == OutputFormat.TEXT) {
-            // A report that is passed on must carry its own scope.
-            spec.commandLine()
-                    .getOut()
-                    .println("Key " + PrintableText.formatQuoted(Bytes.fromUtf8(key))
-                            + (since.equals(Instant.EPOCH) ? "" : " since " + since)
-                            + (until == null ? "" : " until " + until) + ": " + verdict);
+    private LookupVerdict printMatches(LogSource source, LookupQuery query, KeyRing keyRing)
+            throws IOException, VerificationException, InterruptedException {
+        EntryFormat entryFormat = format.getEntryFormat();
+        ByteArrayOutputStream row = new ByteArrayOutputStream();
+        try (OutputStream output = new BufferedOutputStream(new StandardOutput(), OUTPUT_BUFFER_BYTES)) {
+            output.write(format.getHeader().getBytes(StandardCharsets.UTF_8));
+            LookupVerdict verdict = source.findMatches(query, keyRing, match -> {
+                row.reset();
+                entryFormat.writeEntry(match.metadata(), match.view(), row);
+                row.writeTo(output);
+            });
+            output.write(format.formatVerdict(verdict).getBytes(StandardCharsets.UTF_8));
+            return verdict;
         }
-        spec.commandLine().getErr().println(verdict);
     }
 
-    /** The log does not say who owns a tag secret, so this is the one member that the directory has a key file of, or else its path. */
-    private static String describeOwner(SealingDirectory directory, ConfigurationChain chain) {
-        List<String> names = IntStream.range(0, chain.getNewest().getMemberCount())
-                .boxed()
-                .flatMap(member -> new MemberNames(chain).listNames(member).stream())
-                .filter(directory::hasKeyNamed)
-                .toList();
-        return names.size() == 1 ? names.getFirst() : directory.path().toString();
+    private static Optional<String> findHint(Omission.Kind kind) {
+        return Optional.ofNullable(
+                switch (kind) {
+                    case UNOPENED ->
+                        "--member limits the lookup to the members whose entries you can open, and --sealing-directory adds identities";
+                    case UNSEARCHED ->
+                        "search the rest with --archive, or limit the lookup with --saved-since and --saved-until";
+                    case GAP, UNKEYED, NOT_INDEXED ->
+                        "--exclude-source NAME, or '*', states that the verdict does not cover those sources";
+                    case AMBIGUOUS ->
+                        "give --key as SERVER/Patient/ID, or --member for an id without a server; two --key options state that both are one person";
+                    case UNTIMED -> "--saved-until selects entries by when they were saved";
+                    case OVER_LIMIT -> "look up shorter periods";
+                    case SHARED -> "'auditlog read' prints such a record whole";
+                    case UNVERIFIED_INDEX, UNAVAILABLE -> null;
+                });
     }
 }

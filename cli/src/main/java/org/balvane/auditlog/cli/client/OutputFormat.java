@@ -3,13 +3,15 @@ package org.balvane.auditlog.cli.client;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.cli.PrintableText;
-import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.EntryMetadata;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.seal.EntryFormat;
 import org.balvane.auditlog.client.seal.EntryView;
-import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.json.Json;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvWriteFeature;
 
@@ -35,30 +37,53 @@ enum OutputFormat {
         return this == CSV ? "time,member,member_name,shard,index,seal,key,text\n" : "";
     }
 
-    /** {@code chain} supplies the members' names, and must include the epoch of each entry by the time that it is written. */
-    EntryFormat createFormat(Supplier<ConfigurationChain> chain) {
+    EntryFormat getEntryFormat() {
         return switch (this) {
             case JSON -> EntryFormat.JSON_LINES;
             case TEXT ->
-                (entry, view, output) -> output.writeBytes(
-                        formatParagraph(entry, view, chain.get()).getBytes(StandardCharsets.UTF_8));
+                (entry, view, output) ->
+                        output.writeBytes(formatParagraph(entry, view).getBytes(StandardCharsets.UTF_8));
             case CSV ->
                 (entry, view, output) -> output.writeBytes(CSV_MAPPER.writeValueAsBytes(List.of(
-                        EntryFormat.formatTime(entry.getTimeMillis()),
-                        entry.getLeaf().producer().member(),
-                        protectCell(entry.findMemberName(chain.get())),
-                        entry.getShard(),
-                        entry.getIndex(),
+                        EntryFormat.formatTime(entry.timeMillis()),
+                        entry.producer().member(),
+                        protectCell(entry.memberName()),
+                        entry.shard(),
+                        entry.index(),
                         view.seal().name().toLowerCase(Locale.ROOT),
                         protectCell(PrintableText.formatText(view.key())),
                         protectCell(formatContent(view)))));
         };
     }
 
+    /** Returns the last row of a lookup, since a report that is passed on must carry its own scope. */
+    String formatVerdict(LookupVerdict verdict) {
+        List<Bytes> keys = verdict.query().keys();
+        String text = PrintableText.formatText(Bytes.fromUtf8(verdict.formatLine()));
+        return switch (this) {
+            case JSON -> Bytes.wrap(Json.formatLine(verdict.toJsonFields())).toUtf8() + "\n";
+            case TEXT ->
+                keys.stream().map(PrintableText::formatQuoted).collect(Collectors.joining(", ", "Key ", ": ")) + text
+                        + "\n";
+            case CSV ->
+                CSV_MAPPER.writeValueAsString(List.of(
+                        "",
+                        "",
+                        "",
+                        "",
+                        "",
+                        verdict.isComplete() ? "complete" : "incomplete",
+                        protectCell(keys.stream().map(PrintableText::formatText).collect(Collectors.joining(" "))),
+                        protectCell("Verdict: " + text)));
+        };
+    }
+
     /** The content is indented, so that it cannot imitate the heading of another entry. */
-    private static String formatParagraph(LogEntry entry, EntryView view, ConfigurationChain chain) {
-        return EntryFormat.formatTime(entry.getTimeMillis()) + "  " + entry.findMemberName(chain) + "  shard "
-                + entry.getShard() + ", index " + entry.getIndex() + ", key " + PrintableText.formatQuoted(view.key())
+    private static String formatParagraph(EntryMetadata entry, EntryView view) {
+        return EntryFormat.formatTime(entry.timeMillis()) + "  " + entry.memberName() + "  shard "
+                + entry.shard() + ", index " + entry.index()
+                + (entry.eventIndex() == null ? "" : ", event " + entry.eventIndex()) + ", key "
+                + PrintableText.formatQuoted(view.key())
                 + "\n" + formatContent(view).indent(4) + "\n";
     }
 

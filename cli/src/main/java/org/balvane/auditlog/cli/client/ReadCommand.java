@@ -54,7 +54,6 @@ public final class ReadCommand implements Callable<Integer> {
             ReadOptions options =
                     new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified());
             BackgroundPrinter.printAll(
-                    source,
                     sourceOptions.openKeys(source),
                     format,
                     printer -> source.readEntries(shard, options, entries -> printPage(entries, printer)));

@@ -58,8 +58,4 @@ final class SourceOptions {
         }
         return new KeyRing(directories);
     }
-
-    boolean hasSealingDirectories() {
-        return !sealingPaths.isEmpty();
-    }
 }

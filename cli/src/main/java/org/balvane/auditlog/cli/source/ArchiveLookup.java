@@ -1,29 +1,21 @@
 package org.balvane.auditlog.cli.source;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
+import java.util.Queue;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.Parallel;
 import org.balvane.auditlog.audit.VerifiedSegment;
-import org.balvane.auditlog.client.KeyLookup;
-import org.balvane.auditlog.client.KeyQuery;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
-import org.balvane.auditlog.client.lookup.LookupFilter;
-import org.balvane.auditlog.client.lookup.LookupVerdict;
-import org.balvane.auditlog.client.lookup.RangeStart;
-import org.balvane.auditlog.client.seal.EntryFormat;
+import org.balvane.auditlog.client.lookup.LookupQuery;
+import org.balvane.auditlog.client.lookup.ShardSearch;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.Expiry;
@@ -31,73 +23,57 @@ import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 
-/** One lookup in an archive. Segments are searched in parallel, and each candidate is then read and verified like any entry. */
+/** A lookup in one shard of an archive. Segments are searched in parallel, and each candidate is then read and verified like any entry. */
 final class ArchiveLookup {
     private final ArchivedShard shard;
-    private final KeyMatcher matcher;
-    private final LookupVerdict.Method method;
-    private final LookupFilter filter;
+    private final ShardSearch search;
     private final long firstIndex;
     private final long endIndex;
     private final boolean reachesArchiveEnd;
-    private final boolean exceedsArchive;
     private final @Nullable Expiry expiry;
-
-    /** The runs of the range that an expiry removed, as first and end index. */
-    private final NavigableMap<Long, Long> expiredRuns = new TreeMap<>();
-
     private @Nullable BlockHeader lastScanned;
 
-    ArchiveLookup(ArchivedShard shard, KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method)
+    ArchiveLookup(ArchivedShard shard, ShardSearch search)
             throws IOException, VerificationException, InterruptedException {
         this.shard = shard;
-        this.matcher = matcher;
-        this.method = method;
+        this.search = search;
         expiry = shard.getExpiry();
-        BlockHeader end = findRangeEnd(shard, query.untilMillis());
-        RangeStart start = shard.findRangeStart(query.sinceMillis());
-        firstIndex = start.index();
+        LookupQuery query = search.getQuery();
+        Instant archiveEnd = Instant.ofEpochMilli(shard.getHead().summary().timeMillis());
+        BlockHeader end = findRangeEnd(shard, query.savePeriod().getUntilMillis());
         endIndex = end == null ? 0 : end.treeSize();
-        reachesArchiveEnd = query.untilMillis() > shard.getHead().summary().timeMillis();
-        long lastNamedMillis =
-                query.untilMillis() == KeyQuery.END_OF_TIME_MILLIS ? query.sinceMillis() : query.untilMillis();
-        exceedsArchive = lastNamedMillis > shard.getHead().summary().timeMillis();
-        filter = new LookupFilter(query, matcher, start, shard.getHead().toCheckpoint(), method);
+        firstIndex = search.startRange(shard.getHead().treeSize(), archiveEnd, shard::findRangeStart)
+                .index();
+        reachesArchiveEnd = query.savePeriod().getUntilMillis() > archiveEnd.toEpochMilli();
+        if (reachesArchiveEnd
+                && (query.eventPeriod().hasBoundAfter(archiveEnd)
+                        || query.savePeriod().hasBoundAfter(archiveEnd))) {
+            search.addUnsearched("the time range reaches beyond the archive");
+        }
     }
 
-    LogSource.LookupResult findEntries(KeyLookup.Sink sink)
+    /** Adds each segment that is in cold storage to {@code coldSegments}, and passes no match after the first of them. */
+    void searchSegments(Semaphore segmentPermits, Queue<ColdStorageException> coldSegments)
             throws IOException, VerificationException, InterruptedException {
-        List<ColdStorageException> coldSegments = new ArrayList<>();
-        try (Stream<SegmentSearch> searches =
-                Parallel.mapInOrder(planSearches(), search -> search.collectCandidates(shard, method))) {
-            for (Iterator<SegmentSearch> iterator = searches.iterator(); iterator.hasNext(); ) {
-                SegmentSearch search = iterator.next();
+        boolean isRestored = true;
+        try (Stream<SegmentSearch> segments =
+                Parallel.mapInOrder(planSearches(), segment -> segment.collectCandidates(shard, segmentPermits))) {
+            for (Iterator<SegmentSearch> iterator = segments.iterator(); iterator.hasNext(); ) {
+                SegmentSearch segment = iterator.next();
                 try {
-                    search.checkSuccess();
+                    segment.checkSuccess();
                 } catch (ColdStorageException e) {
-                    // A restore takes hours, so one run requests all that the lookup needs.
                     coldSegments.add(e);
+                    isRestored = false;
                 }
-                if (coldSegments.isEmpty()) {
-                    passMatches(search, sink);
+                if (isRestored) {
+                    passCandidates(segment);
                 }
             }
         }
-        if (!coldSegments.isEmpty()) {
-            throw new ColdStorageException(coldSegments.size() + " segments cannot be read yet: "
-                    + coldSegments.getFirst().getMessage()
-                    + (method == LookupVerdict.Method.KEY_SCAN
-                            ? "; --trust-index needs only the segments in which an index names a match"
-                            : ""));
-        }
-        if (lastScanned != null) {
+        if (isRestored && lastScanned != null) {
             shard.checkPrefix(lastScanned.toCheckpoint());
         }
-        return new LogSource.LookupResult(
-                filter.getVerdict(),
-                ", the end of the archive at log time "
-                        + EntryFormat.formatTime(shard.getHead().summary().timeMillis()),
-                describeOmissions());
     }
 
     /** Returns the last header before {@code untilMillis} or, if that block is expired, the last expired one. */
@@ -112,27 +88,8 @@ final class ArchiveLookup {
                     || untilMillis > expiry.header().summary().timeMillis()) {
                 throw e;
             }
-            if (shard.getSegments().listRanges().getFirst().firstHeight()
-                    > expiry.header().height()) {
-                throw new FormatException(
-                        "the archive holds nothing of the time range: " + shard.describeExpiry(expiry), e);
-            }
             return expiry.header();
         }
-    }
-
-    private String describeOmissions() {
-        String text = "";
-        if (expiry != null && !expiredRuns.isEmpty()) {
-            text = (expiredRuns.lastKey() == firstIndex
-                            ? "; searched from index " + expiredRuns.get(firstIndex) + " on only"
-                            : expiredRuns.entrySet().stream()
-                                    .map(run -> "[" + run.getKey() + ", " + run.getValue() + ")")
-                                    .collect(Collectors.joining(", ", "; did not search the indexes ", "")))
-                    + ", since " + shard.describeExpiry(expiry);
-        }
-        return text
-                + (exceedsArchive ? "; the time range reaches beyond the archive, and that part was not searched" : "");
     }
 
     /**
@@ -148,7 +105,7 @@ final class ArchiveLookup {
         for (SegmentRange range : shard.getSegments().listRanges()) {
             if (isInRange(range)) {
                 nextIndex = skipExpired(nextIndex, range.firstIndex());
-                searches.add(new SegmentSearch(range, matcher, nextIndex, endIndex));
+                searches.add(new SegmentSearch(range, search, nextIndex, endIndex));
                 nextIndex = Math.max(nextIndex, range.endIndex());
             }
         }
@@ -163,11 +120,11 @@ final class ArchiveLookup {
             return nextIndex;
         }
         long expiredSize = expiry == null ? 0 : expiry.header().treeSize();
-        if (heldIndex > expiredSize) {
+        if (expiry == null || heldIndex > expiredSize) {
             throw new VerificationException("the archive lacks the entries from index "
                     + Math.max(nextIndex, expiredSize) + " to before index " + heldIndex + ", which may hold matches");
         }
-        expiredRuns.put(nextIndex, heldIndex);
+        search.addUnsearched(nextIndex, heldIndex - nextIndex, shard.describeExpiry(expiry));
         return heldIndex;
     }
 
@@ -175,18 +132,16 @@ final class ArchiveLookup {
         return range.endIndex() > firstIndex && range.firstIndex() < endIndex;
     }
 
-    private void passMatches(SegmentSearch search, KeyLookup.Sink sink)
-            throws IOException, VerificationException, InterruptedException {
-        if (search.content != null) {
-            extendScannedChain(search.range, search.content);
+    private void passCandidates(SegmentSearch segment) throws IOException, VerificationException, InterruptedException {
+        if (segment.content != null) {
+            extendScannedChain(segment.range, segment.content);
         }
-        filter.addUnopened(search.unopenedCount, search.unopenedMembers);
         NavigableSet<Long> pending =
-                new TreeSet<>(search.candidates.build().boxed().toList());
+                new TreeSet<>(segment.candidates.build().boxed().toList());
         while (!pending.isEmpty()) {
-            sink.accept(filter.selectMatches(shard.readFirstPage(pending).stream()
+            search.addCandidates(shard.readFirstPage(pending).stream()
                     .filter(entry -> pending.remove(entry.getIndex()))
-                    .toList()));
+                    .toList());
         }
     }
 

@@ -5,21 +5,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.balvane.auditlog.client.KeyLookup;
-import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.Lookup;
+import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.Match;
+import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,7 @@ public final class ArchiveSource implements LogSource {
     }
 
     @Override
-    public void readEntries(int shard, ReadOptions options, KeyLookup.Sink sink)
-            throws IOException, VerificationException {
+    public void readEntries(int shard, ReadOptions options, PageSink sink) throws IOException, VerificationException {
         if (options.follow() || options.member() != null) {
             throw new FormatException("--follow and --node need --client");
         }
@@ -84,16 +84,12 @@ public final class ArchiveSource implements LogSource {
     }
 
     @Override
-    public LookupResult findEntries(
-            KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method, KeyLookup.Sink sink)
+    public LookupVerdict findMatches(LookupQuery query, KeyRing keys, Match.Sink sink)
             throws IOException, VerificationException, InterruptedException {
-        return new ArchiveLookup(
-                        openShard(Entry.computeShard(
-                                query.key(), chain.getNewest().shardCount())),
-                        query,
-                        matcher,
-                        method)
-                .findEntries(sink);
+        SearchableArchive searchable = new SearchableArchive(this);
+        LookupVerdict verdict = Lookup.findMatches(searchable, query, keys, sink);
+        searchable.checkRestored(query);
+        return verdict;
     }
 
     @Override
@@ -117,7 +113,11 @@ public final class ArchiveSource implements LogSource {
         }
     }
 
-    private synchronized ArchivedShard openShard(int shard) throws IOException, VerificationException {
+    boolean holdsShard(int shard) throws IOException {
+        return !ArchiveListing.read(archive, shard).listSegments().isEmpty();
+    }
+
+    synchronized ArchivedShard openShard(int shard) throws IOException, VerificationException {
         ArchivedShard opened = shards.get(shard);
         if (opened == null) {
             opened = ArchivedShard.open(archive, chain, shard, onWarning);

@@ -148,7 +148,7 @@ public final class ArchivedShard implements PageSource, Closeable {
             if (e.getReason() != HistoryUnavailableException.Reason.GAP) {
                 throw e;
             }
-            return new RangeStart(0, 0);
+            return RangeStart.LOG_START;
         }
     }
 

@@ -3,13 +3,13 @@ package org.balvane.auditlog.cli.source;
 import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.client.AuditLogClient;
-import org.balvane.auditlog.client.KeyLookup;
-import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.Match;
+import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -38,7 +38,7 @@ public record ClusterSource(AuditLogClient client) implements LogSource {
     }
 
     @Override
-    public void readEntries(int shard, ReadOptions options, KeyLookup.Sink sink)
+    public void readEntries(int shard, ReadOptions options, PageSink sink)
             throws IOException, VerificationException, InterruptedException {
         try (LogReader reader = client.read(shard, options)) {
             for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
@@ -56,12 +56,9 @@ public record ClusterSource(AuditLogClient client) implements LogSource {
     }
 
     @Override
-    public LookupResult findEntries(
-            KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method, KeyLookup.Sink sink)
+    public LookupVerdict findMatches(LookupQuery query, KeyRing keys, Match.Sink sink)
             throws IOException, VerificationException, InterruptedException {
-        KeyLookup lookup = client.openLookup(query).withMatcher(matcher);
-        return new LookupResult(
-                method == LookupVerdict.Method.SCAN ? lookup.scanRange(sink) : lookup.searchIndex(sink), "", "");
+        return client.findMatches(query, keys, sink);
     }
 
     @Override

@@ -3,12 +3,12 @@ package org.balvane.auditlog.cli.source;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import org.balvane.auditlog.client.KeyLookup;
-import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.Match;
+import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -20,13 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Where {@code read}, {@code lookup} and {@code prove} get a log from. Everything that it returns is verified. */
 public interface LogSource extends Closeable {
-    /**
-     * A verdict, with what only the source knows about its scope.
-     *
-     * @param sourceDescription follows the shard and size in the verdict's line
-     * @param omissions ends that line
-     */
-    record LookupResult(LookupVerdict verdict, String sourceDescription, String omissions) {}
+    /** Receives entries in index order. */
+    interface PageSink {
+        void accept(List<LogEntry> entries) throws IOException;
+    }
 
     /** Includes the epoch of everything returned so far. */
     ConfigurationChain getConfigurations();
@@ -38,14 +35,14 @@ public interface LogSource extends Closeable {
     /** Returns the keys to use besides those of {@code --sealing-directory}. */
     List<SealingDirectory> listSealingDirectories();
 
-    void readEntries(int shard, ReadOptions options, KeyLookup.Sink sink)
+    void readEntries(int shard, ReadOptions options, PageSink sink)
             throws IOException, VerificationException, InterruptedException;
 
     /** Returns null if the log ends before {@code index}. */
     @Nullable
     LogEntry readEntry(int shard, long index) throws IOException, VerificationException, InterruptedException;
 
-    LookupResult findEntries(KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method, KeyLookup.Sink sink)
+    LookupVerdict findMatches(LookupQuery query, KeyRing keys, Match.Sink sink)
             throws IOException, VerificationException, InterruptedException;
 
     /** Returns a receipt under the newest checkpoint. */

@@ -2,17 +2,19 @@ package org.balvane.auditlog.cli.source;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
-import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.EntryMetadata;
+import org.balvane.auditlog.client.lookup.ShardSearch;
 import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchivedSegments;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -22,41 +24,40 @@ import org.jspecify.annotations.Nullable;
 final class SegmentSearch {
     final SegmentRange range;
     final LongStream.Builder candidates = LongStream.builder();
-    long unopenedCount;
-    MemberSet unopenedMembers = MemberSet.EMPTY;
 
     /** Set by a successful scan. */
     @Nullable
     VerifiedSegment content;
 
-    private final KeyMatcher matcher;
+    private final ShardSearch search;
     private final long endIndex;
     private long nextIndex;
     private boolean hasCandidates;
     private @Nullable Exception failure;
 
     /** Covers the entries from {@code firstIndex} to {@code endIndex}, exclusive. */
-    SegmentSearch(SegmentRange range, KeyMatcher matcher, long firstIndex, long endIndex) {
+    SegmentSearch(SegmentRange range, ShardSearch search, long firstIndex, long endIndex) {
         this.range = range;
-        this.matcher = matcher;
+        this.search = search;
         this.nextIndex = firstIndex;
         this.endIndex = endIndex;
     }
 
     /** Returns this search. A failure is kept for {@link #checkSuccess}, so that it cancels no other segment's search. */
-    SegmentSearch collectCandidates(ArchivedShard shard, LookupVerdict.Method method) {
+    SegmentSearch collectCandidates(ArchivedShard shard, Semaphore permits) {
         ArchivedSegments segments = shard.getSegments();
+        permits.acquireUninterruptibly();
         try {
-            if (method != LookupVerdict.Method.INDEX) {
+            if (!search.getQuery().trustsIndex()) {
                 content = segments.useSegment(
                         range,
                         file -> Audit.verifySegment(
                                 shard.getConfigurations(),
                                 shard.getHead().origin().shard(),
                                 file,
-                                block -> scanBlock(block, method, shard.getConfigurations())));
+                                block -> scanBlock(block, shard.getConfigurations())));
             } else {
-                LongStream.of(segments.findKeyCandidates(range, matcher.getStoredKeys()))
+                LongStream.of(segments.findKeyCandidates(range, search.listStoredKeys()))
                         .filter(index -> index >= nextIndex && index < endIndex)
                         .forEach(this::addCandidate);
             }
@@ -67,6 +68,8 @@ final class SegmentSearch {
             failure = e;
         } catch (UncheckedIOException e) {
             failure = e.getCause();
+        } finally {
+            permits.release();
         }
         return this;
     }
@@ -80,38 +83,35 @@ final class SegmentSearch {
         }
     }
 
-    private void scanBlock(Block block, LookupVerdict.Method method, ConfigurationChain chain) {
+    private void scanBlock(Block block, ConfigurationChain chain) {
+        BlockHeader header = block.header();
         long index = block.getFirstIndex();
         for (Bundle bundle : block.payload().bundles()) {
+            ProducerId producer = bundle.getProducer();
+            Author author = Author.fromEpoch(chain, header.epoch(), producer.member());
+            String memberName = chain.getConfiguration(header.epoch())
+                    .members()
+                    .get(producer.member())
+                    .name();
+            long sequence = bundle.getFirstSequence();
             for (Entry entry : bundle.getEntries()) {
                 if (index >= nextIndex && index < endIndex) {
                     nextIndex = index + 1;
-                    if (method == LookupVerdict.Method.SCAN) {
-                        classifyEntry(
-                                index,
-                                Author.fromEpoch(
-                                        chain,
-                                        block.header().epoch(),
-                                        bundle.getProducer().member()),
-                                bundle.getProducer().stream(),
-                                entry);
-                    } else if (matcher.hasStoredKey(entry.key())) {
+                    EntryMetadata metadata = new EntryMetadata(
+                            search.getShard(),
+                            index,
+                            header.summary().timeMillis(),
+                            producer,
+                            sequence,
+                            memberName,
+                            null);
+                    if (search.inspectEntry(metadata, author, entry.key(), entry.data())) {
                         addCandidate(index);
                     }
                 }
                 index++;
+                sequence++;
             }
-        }
-    }
-
-    private void classifyEntry(long index, Author author, int stream, Entry entry) {
-        switch (matcher.classifyEntry(entry.key(), entry.data(), author, stream)) {
-            case MATCH, UNKEYED_NOTICE -> addCandidate(index);
-            case UNKNOWN -> {
-                unopenedCount++;
-                unopenedMembers = unopenedMembers.with(author.member());
-            }
-            case MISMATCH -> {}
         }
     }
 

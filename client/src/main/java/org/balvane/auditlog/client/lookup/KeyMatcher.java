@@ -1,97 +1,201 @@
 package org.balvane.auditlog.client.lookup;
 
-import java.util.HashSet;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.balvane.auditlog.client.ProducerStream;
-import org.balvane.auditlog.client.seal.Author;
-import org.balvane.auditlog.client.seal.EntryView;
-import org.balvane.auditlog.client.seal.KeyTagger;
-import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.client.event.AuditEvent;
+import org.balvane.auditlog.client.event.EventExtractor;
+import org.balvane.auditlog.client.event.Extraction;
+import org.balvane.auditlog.client.event.PatientId;
+import org.balvane.auditlog.client.event.TimeSpan;
+import org.balvane.auditlog.client.lookup.Finding.Candidate;
+import org.balvane.auditlog.client.lookup.Finding.Caveat;
+import org.balvane.auditlog.client.lookup.Finding.Origin;
+import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.json.GapNotice;
-import org.balvane.auditlog.format.json.UnkeyedNotice;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an entry has a routing key. A sealed entry carries only its member's tag of the key, so the reader
- * needs that member's tag secret to find it in an index, and an identity that opens it to rule it out. Thread-safe.
+ * Compares a readable record with the keys of a query, by its routing key and by the patients that its events name. The release
+ * or program that stored it makes no difference. Thread-safe.
  */
-public final class KeyMatcher {
-    public enum Result {
-        MATCH,
-        MISMATCH,
-        /** The entry is sealed, has none of the reader's tags, and no identity of the reader opens it. */
-        UNKNOWN,
-        /** The entry is an {@link UnkeyedNotice}, or a record that a gateway may have saved without one. */
-        UNKEYED_NOTICE
+final class KeyMatcher {
+    /** The time of a record whose own time is unreadable. */
+    static final TimeSpan ANY_TIME = new TimeSpan(Instant.MIN, Instant.MAX);
+
+    private static final String PATIENT_PREFIX = "Patient/";
+    private static final String RESERVED_KEY_PREFIX = "auditlog:";
+    private static final Pattern PATIENT_REFERENCE =
+            Pattern.compile("\"reference\"\\s*+:\\s*+\"(?:[^\"]*/)?(Patient/[^\"/?#]++)");
+
+    private final List<Bytes> keys;
+    private final List<PatientId> subjects;
+    private final List<KeyText> keyTexts;
+    private final boolean seeksPatient;
+
+    KeyMatcher(LookupQuery query) {
+        keys = query.keys();
+        subjects = keys.stream().map(key -> PatientId.parse(key.toUtf8())).toList();
+        keyTexts = subjects.stream().map(subject -> new KeyText(subject.key())).toList();
+        seeksPatient = query.hasPatientKey();
     }
 
-    private final Bytes key;
-    private final List<KeyTagger> taggers;
-    private final List<Bytes> storedKeys;
-    private final Set<Bytes> storedKeySet;
-    private final Opener opener;
-
-    /** Takes one element of {@code taggers} for each tag secret that the reader holds. */
-    public KeyMatcher(Bytes key, List<KeyTagger> taggers, Opener opener) {
-        this.key = key;
-        this.taggers = taggers;
-        this.storedKeys = Stream.concat(Stream.of(key), taggers.stream().map(tagger -> tagger.computeTag(key)))
+    /** Returns the keys under which a writer that knows the subject stores its records. */
+    List<Bytes> listRoutingKeys() {
+        return Stream.concat(keys.stream(), subjects.stream().map(subject -> Bytes.fromUtf8(subject.key())))
                 .distinct()
                 .toList();
-        this.storedKeySet = new HashSet<>(storedKeys);
-        this.opener = opener;
     }
 
-    /** Returns the keys to search in an index: the routing key and its tags. */
-    public List<Bytes> getStoredKeys() {
-        return storedKeys;
+    /** Returns whether a copy of {@code data} under another key could be a finding. */
+    boolean mayRecognizeCopy(Bytes data) {
+        String text = KeyText.decodeText(data);
+        return seeksPatient
+                || keyTexts.stream().anyMatch(key -> key.occursAsWord(text))
+                || !EventExtractor.extractEvents(data).events().isEmpty();
     }
 
-    public boolean hasStoredKey(Bytes storedKey) {
-        return storedKeySet.contains(storedKey);
-    }
-
-    /** Returns a matcher that opens nothing, and so compares sealed entries by tag alone. */
-    public KeyMatcher withoutIdentities() {
-        return new KeyMatcher(key, taggers, Opener.EMPTY);
-    }
-
-    public int getTagCount() {
-        return storedKeys.size() - 1;
-    }
-
-    public Result classifyEntry(Bytes storedKey, Bytes data, Author appender, int stream) {
-        if (UnkeyedNotice.isNoticeKey(storedKey) && !storedKey.equals(key) && !Entry.isSealed(data)) {
-            return Result.UNKEYED_NOTICE;
+    List<Finding> classifyRecord(Bytes key, Bytes data, String memberName) {
+        Extraction extraction = EventExtractor.extractEvents(data);
+        List<AuditEvent> parts = Stream.concat(extraction.events().stream(), extraction.remainders().stream())
+                .toList();
+        PatientId keyId = PatientId.parse(key.toUtf8());
+        if (parts.isEmpty() || (parts.size() == 1 && !extraction.isComplete())) {
+            return classifyUnparsed(key, keyId, data, extraction.isComplete());
         }
-        EntryView view = opener.open(storedKey, data, appender);
-        // Anybody can copy a tag from the log, so it decides only if the original key is unreadable.
-        return switch (view.seal()) {
-            case NONE, OPENED, AUTHOR_UNVERIFIED -> {
-                if (view.key().equals(key)) {
-                    yield Result.MATCH;
-                }
-                yield stream >= ProducerStream.FIRST_GATEWAY_STREAM && mayLackNotice(data, view, stream)
-                        ? Result.UNKEYED_NOTICE
-                        : Result.MISMATCH;
+        if (namesKey(subjects, keyId.key())
+                && parts.stream().noneMatch(part -> namesKey(part.patients(), keyId.key()))) {
+            TimeSpan time = computeHull(extraction.events());
+            return Stream.ofNullable(
+                            parts.size() > 1 && hasPatientForm(keyId)
+                                    ? Caveat.create(Kind.SHARED, null, time)
+                                    : compareKey(key, keyId, data, time))
+                    .toList();
+        }
+        List<Finding> findings = new ArrayList<>();
+        for (int index = 0; index < parts.size(); index++) {
+            AuditEvent part = parts.get(index);
+            Finding finding = parts.size() == 1
+                    ? classifyEvent(part, data, null, keyId, memberName)
+                    : classifyEvent(part, part.data(), index, keyId, memberName);
+            if (finding != null) {
+                findings.add(finding);
             }
-            case CLOSED, INVALID -> storedKeySet.contains(storedKey) ? Result.MATCH : Result.UNKNOWN;
-        };
+        }
+        if (!extraction.isComplete()) {
+            findings.add(Caveat.create(Kind.UNKEYED, findSource(key, keyId), ANY_TIME));
+        }
+        return findings;
     }
 
-    /**
-     * The gateways of earlier releases missed keys of JSON records, well-formed or not, and appended no notices. Their seal
-     * version shows the release, and so does the stream of a plaintext entry. Every release appends gap entries in plaintext.
-     */
-    private static boolean mayLackNotice(Bytes storedData, EntryView view, int stream) {
-        if (Entry.isSealed(storedData)) {
-            return !Opener.namesAuthor(storedData) && UnkeyedNotice.startsAsJsonRecord(view.data());
+    /** Classifies a record that is no audit event or, unless {@code isWellFormed}, one whose patients cannot all be read. */
+    private List<Finding> classifyUnparsed(Bytes key, PatientId keyId, Bytes data, boolean isWellFormed) {
+        if (namesKey(subjects, keyId.key())) {
+            // A malformed Bundle, or a part of one over the entry limit, cannot be split into its events.
+            boolean isShared = hasPatientForm(keyId) && refersToOtherPatient(data);
+            return Stream.ofNullable(
+                            isShared ? Caveat.create(Kind.SHARED, null, ANY_TIME) : compareKey(key, keyId, data, null))
+                    .toList();
         }
-        return (stream >= ProducerStream.FIRST_RESERVED_STREAM && !view.key().equals(GapNotice.KEY))
-                ? UnkeyedNotice.startsAsJsonRecord(view.data())
-                : UnkeyedNotice.isMalformedRecord(view.data());
+        String source = findSource(key, keyId);
+        TimeSpan time = isWellFormed ? null : ANY_TIME;
+        String text = KeyText.decodeText(data);
+        if (!keyId.key().startsWith(RESERVED_KEY_PREFIX)
+                && keyTexts.stream().anyMatch(keyText -> keyText.occursAsWord(text))) {
+            return List.of(new Caveat(Kind.UNKEYED, source, "", time, data));
+        }
+        boolean lacksPatientKey = source != null && !source.startsWith(RESERVED_KEY_PREFIX);
+        return seeksPatient && (lacksPatientKey || !isWellFormed)
+                ? List.of(Caveat.create(Kind.UNKEYED, source, time))
+                : List.of();
+    }
+
+    /** Compares a routing key that the record's content does not explain, and that its writer therefore stated. */
+    private @Nullable Finding compareKey(Bytes key, PatientId keyId, Bytes data, @Nullable TimeSpan time) {
+        if (keys.contains(key)) {
+            return new Candidate(data, null, time, null);
+        }
+        // Different keys that are not UTF-8 can decode alike.
+        return hasPatientForm(keyId) ? comparePatients(List.of(keyId), data, null, time, null) : null;
+    }
+
+    private @Nullable Finding classifyEvent(
+            AuditEvent event, Bytes data, @Nullable Integer eventIndex, PatientId keyId, String memberName) {
+        List<PatientId> patients = event.patients().stream()
+                .filter(patient -> namesKey(subjects, patient.key()))
+                .map(patient -> patient.server() == null && patient.key().equals(keyId.key()) ? keyId : patient)
+                .toList();
+        if (!patients.isEmpty()) {
+            return comparePatients(patients, data, eventIndex, event.time(), new Origin(false, memberName));
+        }
+        String text = KeyText.decodeText(data);
+        return keyTexts.stream().anyMatch(keyText -> keyText.occursAsValue(text))
+                ? new Caveat(Kind.NOT_INDEXED, null, "", event.time(), data)
+                : null;
+    }
+
+    /** Each of {@code patients} has the key of a subject, and {@code defaultOrigin} unless it has a server. */
+    private @Nullable Finding comparePatients(
+            List<PatientId> patients,
+            Bytes data,
+            @Nullable Integer eventIndex,
+            @Nullable TimeSpan time,
+            @Nullable Origin defaultOrigin) {
+        Finding finding = null;
+        for (PatientId patient : patients) {
+            String server = patient.server();
+            if (subjects.contains(patient)) {
+                if (server != null || !patient.key().startsWith(PATIENT_PREFIX)) {
+                    return new Candidate(data, eventIndex, time, null);
+                }
+                finding = new Candidate(data, eventIndex, time, defaultOrigin);
+            } else if (finding == null && server == null) {
+                finding = new Caveat(Kind.AMBIGUOUS, null, "no server stated", time, data);
+            } else if (finding == null && server != null && !hasStatedServer(patient.key())) {
+                finding = new Candidate(data, eventIndex, time, new Origin(true, server));
+            }
+        }
+        return finding;
+    }
+
+    /** Returns null for a patient's key, which the verdict on another patient must not disclose. */
+    private static @Nullable String findSource(Bytes key, PatientId keyId) {
+        return hasPatientForm(keyId) ? null : key.toUtf8();
+    }
+
+    private boolean hasStatedServer(String key) {
+        return subjects.stream().anyMatch(subject -> subject.key().equals(key) && subject.server() != null);
+    }
+
+    private boolean refersToOtherPatient(Bytes data) {
+        return PATIENT_REFERENCE
+                .matcher(data.toUtf8().replace("\\/", "/"))
+                .results()
+                .anyMatch(reference -> !namesKey(subjects, reference.group(1)));
+    }
+
+    private static boolean namesKey(List<PatientId> patients, String key) {
+        return patients.stream().anyMatch(patient -> patient.key().equals(key));
+    }
+
+    static boolean hasPatientForm(PatientId id) {
+        return id.key().startsWith(PATIENT_PREFIX)
+                || id.key().startsWith("urn:")
+                || id.key().contains("|");
+    }
+
+    /** Returns the span that covers the times of all {@code events}, or null if one has none. */
+    private static @Nullable TimeSpan computeHull(List<AuditEvent> events) {
+        List<TimeSpan> spans =
+                events.stream().map(AuditEvent::time).filter(Objects::nonNull).toList();
+        return spans.size() < events.size()
+                ? null
+                : new TimeSpan(
+                        Collections.min(spans.stream().map(TimeSpan::start).toList()),
+                        Collections.max(spans.stream().map(TimeSpan::end).toList()));
     }
 }

@@ -1,98 +1,140 @@
 package org.balvane.auditlog.client.lookup;
 
-import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.balvane.auditlog.format.Checkpoint;
-import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.client.seal.EntryFormat;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.json.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What one lookup found, and what it could not search.
+ * What one lookup searched and found, and every reason why a match may be missing.
  *
- * @param earlyMatchCount the matches whose log time is before the start of the query; see {@link RangeStart}
- * @param tagCount the number of tag secrets that the reader holds
- * @param unopenedCount the entries of a {@link Method#SCAN} that are {@link KeyMatcher.Result#UNKNOWN}
- * @param unopenedMembers the members that appended those entries
- * @param unkeyedMembers the members whose gateways may have saved records without their routing keys
+ * @param earlyMatchCount the matches whose log time is before the start of a period; see {@link RangeStart}
  */
 public record LookupVerdict(
-        Checkpoint checkpoint,
-        Method method,
-        long matchCount,
-        long earlyMatchCount,
-        int tagCount,
+        LookupQuery query, long matchCount, long earlyMatchCount, List<ShardRange> shards, List<Omission> omissions) {
+    /**
+     * The indexes from {@code firstIndex} to before {@code size} of one shard.
+     *
+     * @param archiveEnd the log time at which an archive's shard ends; null for a cluster
+     */
+    public record ShardRange(
+            int shard, long firstIndex, long size, @Nullable Instant archiveEnd) {}
 
-        long unopenedCount,
-        MemberSet unopenedMembers,
-        MemberSet unkeyedMembers) {
-    public enum Method {
-        /** An unverified index named the candidates. */
-        INDEX,
-        /** Every entry of the time range was verified and examined. */
-        SCAN,
-        /** The stored key of every entry was verified and compared. Only an archive does this; nodes' indexes confirm each other. */
-        KEY_SCAN
-    }
+    private record Scope(
+            List<String> keys,
+            boolean patientKey,
+            Period happened,
+            Period saved,
+            List<String> members,
+            List<String> excludedSources,
+            List<ShardRange> shards) {}
 
-    /** Returns whether no member has another entry with the key in the time range, up to {@link #checkpoint}. */
+    /** Returns whether the log has no other match within the scope of {@link #query} and {@link #shards}. */
     public boolean isComplete() {
-        return method == Method.SCAN && unopenedCount == 0 && unkeyedMembers.isEmpty();
+        return omissions.isEmpty();
     }
 
-    /** Returns the verdict as one line, with each member as {@code formatMember} names it. */
-    public String formatLine(IntFunction<String> formatMember) {
-        return formatLine(formatMember, "", "");
+    /** Returns the fields of the last line of a lookup's JSON Lines, in a map to which the caller may add. */
+    public Map<String, @Nullable Object> toJsonFields() {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("verdict", formatLine());
+        fields.put("complete", isComplete());
+        fields.put("match_count", matchCount);
+        fields.put(
+                "scope",
+                new Scope(
+                        query.keys().stream().map(Bytes::toUtf8).toList(),
+                        query.hasPatientKey(),
+                        query.eventPeriod(),
+                        query.savePeriod(),
+                        query.members(),
+                        query.excludedSources(),
+                        shards));
+        fields.put("omissions", omissions);
+        return fields;
     }
 
-    /** Inserts {@code sourceDescription} after the shard and size, and appends {@code omissions}, the parts of the time range that the source lacks. */
-    public String formatLine(IntFunction<String> formatMember, String sourceDescription, String omissions) {
-        return matchCount + " entries in shard " + checkpoint.origin().shard() + " up to size " + checkpoint.treeSize()
-                + sourceDescription
+    public String formatLine() {
+        return matchCount + " entries" + formatScope()
                 + (earlyMatchCount == 0
                         ? ""
                         : " (" + earlyMatchCount
                                 + " with a log time before the range, which may have been saved in it)")
-                + ": "
-                + (method == Method.SCAN
-                        ? formatScanScope(formatMember, omissions.isEmpty())
-                        : formatKeyScope(omissions.isEmpty()))
-                + (unkeyedMembers.isEmpty()
-                        ? ""
-                        : "; records of " + formatMembers(unkeyedMembers, formatMember)
-                                + " may be missing, if they were saved without their routing keys")
-                + omissions;
+                + ": " + (isComplete() ? "provably complete" : "incomplete: " + formatOmissions());
     }
 
-    private String formatScanScope(IntFunction<String> formatMember, boolean coversRange) {
-        if (isComplete()) {
-            return coversRange ? "provably complete" : "searched every entry in a part of the time range";
+    private String formatScope() {
+        return " in "
+                + (shards.size() == 1
+                        ? "shard " + shards.getFirst().shard() + " up to size "
+                        : shards.size() + " shards up to total size ")
+                + shards.stream().mapToLong(ShardRange::size).sum()
+                + shards.stream()
+                        .map(ShardRange::archiveEnd)
+                        .filter(Objects::nonNull)
+                        .min(Comparator.naturalOrder())
+                        .map(end ->
+                                ", the end of the archive at log time " + EntryFormat.formatTime(end.toEpochMilli()))
+                        .orElse("")
+                + (query.hasPatientKey() ? "" : ", among the records that have or contain the key")
+                + formatNames(", only of the members ", query.members())
+                + query.eventPeriod().formatBounds(", that happened")
+                + query.savePeriod().formatBounds(", saved")
+                + formatNames(
+                        ", without regard to the gaps and unkeyed records of the sources ", query.excludedSources());
+    }
+
+    private String formatOmissions() {
+        return omissions.stream()
+                .collect(Collectors.groupingBy(
+                        Omission::kind,
+                        TreeMap::new,
+                        Collectors.mapping(LookupVerdict::formatOmission, Collectors.joining("; "))))
+                .entrySet()
+                .stream()
+                .map(kind -> kind.getKey().getDescription()
+                        + (kind.getValue().isEmpty() ? "" : " (" + kind.getValue() + ")"))
+                .collect(Collectors.joining("; "));
+    }
+
+    private static String formatOmission(Omission omission) {
+        List<String> parts = new ArrayList<>();
+        if (omission.member() != null) {
+            parts.add(omission.count() + " of " + omission.member());
+        } else if (omission.count() > 0) {
+            parts.add(omission.count() + " entries");
         }
-        if (unopenedCount == 0) {
-            return "searched the keys of every entry" + (coversRange ? "" : " in a part of the time range");
+        if (omission.source() != null) {
+            parts.add("source " + quoteText(omission.source()));
         }
-        // Nothing shows which secret tagged an unopened entry: tags can be copied, and a member number can have
-        // several.
-        return "searched every plaintext entry and every sealed entry that was opened; did not open " + unopenedCount
-                + " sealed entries; entries of " + formatMembers(unopenedMembers, formatMember) + " may be missing"
-                + (tagCount == 0 ? "" : ", unless they were tagged with a tag secret that this reader holds");
+        if (omission.shard() != null) {
+            parts.add(
+                    omission.index() == null
+                            ? "shard " + omission.shard()
+                            : "from shard " + omission.shard() + " index " + omission.index());
+        }
+        if (!omission.detail().isEmpty()) {
+            parts.add(omission.detail());
+        }
+        return String.join(", ", parts);
     }
 
-    private String formatKeyScope(boolean coversRange) {
-        return (method == Method.INDEX
-                        ? "each is verified, but an unverified index can omit entries"
-                        : "compared the stored key of every entry"
-                                + (coversRange ? "" : " in a part of the time range"))
-                + ", and sealed entries were "
-                + (tagCount == 0
-                        ? "not searched without a tag secret"
-                        : "searched only under " + tagCount
-                                + (tagCount == 1 ? " member's tag secret" : " members' tag secrets"))
-                + "; --complete examines every entry";
+    private static String formatNames(String prefix, List<String> names) {
+        return names.isEmpty()
+                ? ""
+                : names.stream().map(LookupVerdict::quoteText).collect(Collectors.joining(", ", prefix, ""));
     }
 
-    private static String formatMembers(MemberSet members, IntFunction<String> formatMember) {
-        return Arrays.stream(members.toArray())
-                .mapToObj(formatMember)
-                .collect(Collectors.joining(", ", members.size() == 1 ? "member " : "members ", ""));
+    private static String quoteText(String text) {
+        return Bytes.wrap(Json.formatLine(text)).toUtf8();
     }
 }

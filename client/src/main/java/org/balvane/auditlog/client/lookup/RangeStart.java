@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param minLogTimeMillis no entry from {@code index} on has an earlier log time
  */
 public record RangeStart(long index, long minLogTimeMillis) {
+    public static final RangeStart LOG_START = new RangeStart(0, 0);
+
     private static final int UPPER_BOUND_WINDOW_COUNT = 2;
 
     /** The verified headers of one shard, from nodes or from an archive. */
@@ -32,7 +34,7 @@ public record RangeStart(long index, long minLogTimeMillis) {
         for (int step = 0; step <= UPPER_BOUND_WINDOW_COUNT; step++) {
             BlockHeader header = start.minLogTimeMillis == 0 ? null : headers.findLastBefore(start.minLogTimeMillis);
             if (header == null) {
-                return new RangeStart(0, 0);
+                return LOG_START;
             }
             start = new RangeStart(header.treeSize(), header.summary().timeMillis());
         }

@@ -7,8 +7,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Base64;
 import java.util.Locale;
-import org.balvane.auditlog.client.LogEntry;
-import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.client.EntryMetadata;
 
 /** Turns one verified entry into bytes of output. Thread-safe. */
 public interface EntryFormat {
@@ -17,11 +16,11 @@ public interface EntryFormat {
 
     /** Every string of a line is a number, a time, a constant or base64, so none needs escaping. */
     EntryFormat JSON_LINES = (entry, view, output) -> {
-        Leaf leaf = entry.getLeaf();
-        String prefix = "{\"shard\":" + entry.getShard() + ",\"index\":" + entry.getIndex() + ",\"member\":"
-                + leaf.producer().member()
-                + ",\"producer\":\"" + leaf.producer() + "\",\"sequence\":" + leaf.sequence() + ",\"time\":\""
-                + formatTime(entry.getTimeMillis())
+        String prefix = "{\"shard\":" + entry.shard() + ",\"index\":" + entry.index()
+                + (entry.eventIndex() == null ? "" : ",\"event\":" + entry.eventIndex())
+                + ",\"member\":" + entry.producer().member()
+                + ",\"producer\":\"" + entry.producer() + "\",\"sequence\":" + entry.sequence() + ",\"time\":\""
+                + formatTime(entry.timeMillis())
                 + "\",\"seal\":\"" + view.seal().name().toLowerCase(Locale.ROOT) + "\",\"key\":\""
                 + view.key().toBase64() + "\",\"entry\":\"";
         output.writeBytes(prefix.getBytes(StandardCharsets.ISO_8859_1));
@@ -33,5 +32,5 @@ public interface EntryFormat {
         return TIME_FORMAT.format(Instant.ofEpochMilli(timeMillis));
     }
 
-    void writeEntry(LogEntry entry, EntryView view, ByteArrayOutputStream output);
+    void writeEntry(EntryMetadata entry, EntryView view, ByteArrayOutputStream output);
 }

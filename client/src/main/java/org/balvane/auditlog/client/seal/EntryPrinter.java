@@ -65,7 +65,7 @@ public final class EntryPrinter {
         int count = 0;
         while (count < entries.size() && lines.size() < MAX_CHUNK_BYTES) {
             LogEntry entry = entries.get(count++);
-            format.writeEntry(entry, opener.open(entry), lines);
+            format.writeEntry(entry.getMetadata(), opener.open(entry), lines);
         }
         return new Chunk(lines, entries.subList(count, entries.size()));
     }

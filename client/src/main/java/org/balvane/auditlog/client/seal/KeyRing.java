@@ -3,8 +3,6 @@ package org.balvane.auditlog.client.seal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.client.lookup.KeyMatcher;
-import org.balvane.auditlog.format.Bytes;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 
 /** The identities and tag secrets of several sealing directories, usually one per member. */
@@ -17,13 +15,13 @@ public record KeyRing(List<SealingDirectory> directories) {
         return new Opener(keyPairs);
     }
 
-    public KeyMatcher createMatcher(Bytes key, int shardCount) throws IOException {
+    public List<KeyTagger> createTaggers(int shardCount) throws IOException {
         List<KeyTagger> taggers = new ArrayList<>();
         for (SealingDirectory directory : directories) {
             if (directory.hasTagSecret()) {
                 taggers.add(directory.createTagger(shardCount));
             }
         }
-        return new KeyMatcher(key, taggers, createOpener());
+        return taggers;
     }
 }

@@ -61,11 +61,6 @@ public final class Opener {
         }
     }
 
-    /** Returns whether {@code data}, which must open, has the seal version of a release after 95175ef4. */
-    public static boolean namesAuthor(Bytes data) {
-        return Entry.isSealed(data) && SealedData.namesAuthor(data);
-    }
-
     /** Returns the key of this one entry, or null if it is not sealed for any identity. */
     @Nullable
     Bytes findEntryKey(SealedData sealed) {

@@ -137,11 +137,6 @@ public record SealingDirectory(Path path, @Nullable Author author) {
         return !listFiles(IDENTITY).isEmpty();
     }
 
-    /** Returns whether the directory has an identity or a recipient called {@code name}. */
-    public boolean hasKeyNamed(String name) {
-        return Files.exists(getFile(name, IDENTITY)) || Files.exists(getRecipientFile(name));
-    }
-
     List<AsymmetricCipherKeyPair> readKeyPairs() throws IOException {
         return readKeys(IDENTITY).stream().map(SealingDirectory::deriveKeyPair).toList();
     }

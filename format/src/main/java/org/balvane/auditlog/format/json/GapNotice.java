@@ -42,6 +42,11 @@ public record GapNotice(
             this.description = description;
         }
 
+        /** Returns false if the cause can only repeat records. */
+        public boolean mayLoseRecords() {
+            return this != POSSIBLE_DUPLICATE && this != RECORD_CONTINUED;
+        }
+
         @JsonValue
         public String getLabel() {
             return name().toLowerCase(Locale.ROOT);

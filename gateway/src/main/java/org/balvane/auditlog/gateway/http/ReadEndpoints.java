@@ -10,8 +10,6 @@ import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.client.lookup.LookupCursor;
-import org.balvane.auditlog.client.lookup.MemberNames;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.client.seal.EntryView;
@@ -36,11 +34,13 @@ public final class ReadEndpoints {
     private final AuditLogClient client;
     private final ReceiptStore receipts;
     private final ReceiptWriter receiptWriter;
+    private final LookupSessions lookups;
 
     public ReadEndpoints(AuditLogClient client, ReceiptStore receipts, ReceiptWriter receiptWriter) {
         this.client = client;
         this.receipts = receipts;
         this.receiptWriter = receiptWriter;
+        lookups = new LookupSessions(client);
     }
 
     Reply listEntries(Call call) throws InterruptedException {
@@ -62,16 +62,8 @@ public final class ReadEndpoints {
     }
 
     Reply findEntries(Call call) throws InterruptedException {
-        LookupRequest request = LookupRequest.parse(call);
-        LookupCursor start = request.parseCursor(call);
-        int limit = getLimit(call);
         call.reservation().addForRead(READ_RESERVATION_BYTES);
-        try {
-            return new LookupPage(client.openLookup(request.query()), loadOpener(), limit)
-                    .findEntries(request, start, new MemberNames(client.getConfigurations()));
-        } catch (IOException | VerificationException e) {
-            throw createReadError(e);
-        }
+        return lookups.readPage(call, getLimit(call));
     }
 
     Reply readDisclosure(Call call) throws InterruptedException {
@@ -165,7 +157,7 @@ public final class ReadEndpoints {
         return new HttpError(HttpResponseStatus.FORBIDDEN, "the gateway has no identity that opens this sealed entry");
     }
 
-    private static HttpError createReadError(Exception cause) {
+    static HttpError createReadError(Exception cause) {
         return new HttpError(
                 cause instanceof PrunedException ? HttpResponseStatus.GONE : HttpResponseStatus.SERVICE_UNAVAILABLE,
                 String.valueOf(cause.getMessage()));

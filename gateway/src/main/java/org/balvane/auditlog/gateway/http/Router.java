@@ -70,7 +70,18 @@ public final class Router {
         addGetRoute("/v1/shards/" + SHARD + "/entries", read, reads::listEntries, "from", "limit");
         addGetRoute("/v1/shards/" + SHARD + "/entries/" + INDEX, read, reads::readEntry);
         addGetRoute("/v1/shards/" + SHARD + "/disclosures/" + INDEX, read, reads::readDisclosure);
-        addGetRoute("/v1/lookup", read, reads::findEntries, "since", "until", "complete", "limit");
+        addGetRoute(
+                "/v1/lookup",
+                read,
+                reads::findEntries,
+                "since",
+                "until",
+                "saved_since",
+                "saved_until",
+                "member",
+                "exclude_source",
+                "complete",
+                "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts", appendOrRead, reads::listReceipts, "from", "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts/" + INDEX, appendOrRead, reads::readReceipt);
         addGetRoute("/", status, monitoring::showStatus, "shard");

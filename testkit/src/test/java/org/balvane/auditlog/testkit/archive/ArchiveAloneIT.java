@@ -19,10 +19,10 @@ import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Sealed entries of several members on real nodes, found and proved while the nodes prune and after the cluster is deleted. */
 final class ArchiveAloneIT {
@@ -54,26 +54,19 @@ final class ArchiveAloneIT {
         }
         ClusterGenerator.deleteTree(root.resolve("cluster"));
 
-        Auditlog.Result indexed = runCommand("lookup --key " + PATIENT, source.toArray());
-        assertThat(decodeEntries(indexed)).isEqualTo(expectedEntries);
-        assertThat(indexed.errors())
-                .contains("tag secrets of member-0, member-1, member-2")
-                .doesNotContain("provably");
-        Auditlog.Result scanned = runCommand("lookup --complete --key " + PATIENT, source.toArray());
+        assertThat(decodeEntries(
+                        runCommand("lookup --trust-index --key " + PATIENT, source.toArray()), "unverified_index"))
+                .isEqualTo(expectedEntries);
+        Auditlog.Result scanned = runCommand("lookup --key " + PATIENT, source.toArray());
         assertThat(decodeEntries(scanned)).isEqualTo(expectedEntries);
         assertThat(scanned.errors()).endsWith("provably complete\n");
-        Auditlog.Result byTag = runCommand("lookup --complete --tags-only --key " + PATIENT, source.toArray());
-        assertThat(decodeEntries(byTag)).isEqualTo(expectedEntries);
-        assertThat(byTag.errors())
-                .contains("may be missing, unless they were tagged")
-                .doesNotContain("provably");
         checkProofs(source.toArray());
 
         source.removeLast();
-        assertThat(runCommand("lookup --complete --key " + PATIENT, source.toArray())
+        assertThat(runCommand("lookup --key " + PATIENT, source.toArray())
+                        .expectExitCode(2)
                         .errors())
-                .startsWith("4 entries")
-                .contains("member 2 (member-2) may be missing")
+                .contains("\n4 entries", "may be missing", "of member-2")
                 .doesNotContain("provably");
         assertThat(root.resolve("configurations.json")).doesNotExist();
     }
@@ -113,7 +106,9 @@ final class ArchiveAloneIT {
                 .map(member -> "--sealing-directory="
                         + getMember(member).getSealingDirectory().path());
         assertThat(decodeEntries(runCommand(
-                        "lookup --key " + PATIENT, "--client", getMember(0).getClientFile())))
+                        "lookup --member member-0 --key " + PATIENT,
+                        "--client",
+                        getMember(0).getClientFile())))
                 .containsExactly(expectedEntries.get(0), expectedEntries.get(3));
         assertThat(decodeEntries(runCommand(
                         "lookup --key " + PATIENT,
@@ -207,13 +202,7 @@ final class ArchiveAloneIT {
                 .toArray());
     }
 
-    private static List<String> decodeEntries(Auditlog.Result result) {
-        return result.expectExitCode(0)
-                .output()
-                .lines()
-                .map(line -> Bytes.fromBase64(
-                                JsonMapper.shared().readTree(line).get("entry").asString())
-                        .toUtf8())
-                .toList();
+    private static List<String> decodeEntries(Auditlog.Result result, String... omissions) {
+        return LookupOutput.parse(result).expectOmissions(omissions).listEntries();
     }
 }

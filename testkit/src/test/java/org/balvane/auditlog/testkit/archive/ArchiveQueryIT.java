@@ -30,6 +30,7 @@ import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -50,9 +51,9 @@ final class ArchiveQueryIT extends OfflineTestBase {
                         .get("key")
                         .asString())
                 .toUtf8();
-        assertThat(parseIndexes(runOnArchive("lookup", "--key", firstKey)))
+        assertThat(parseMatchIndexes(runOnArchive("lookup", "--key", firstKey)))
                 .contains(0L)
-                .isEqualTo(parseIndexes(runOnArchive("lookup --complete", "--key", firstKey)));
+                .isEqualTo(parseMatchIndexes(runOnArchive("lookup --trust-index", "--key", firstKey)));
     }
 
     @Test
@@ -67,14 +68,18 @@ final class ArchiveQueryIT extends OfflineTestBase {
         Files.writeString(archive.resolve(Archive.getIndexKey(0, findRange(indexes.getLast()))), "damaged");
         copySegments(DataDirectory.open(other).listSealedSegments());
 
-        for (String command : List.of("lookup", "lookup --trust-index", "lookup --complete")) {
-            assertThat(parseIndexes(runOnArchive(command, "--key", key))).isEqualTo(indexes);
+        for (String command : List.of("lookup", "lookup --trust-index")) {
+            assertThat(parseMatchIndexes(runOnArchive(command, "--key", key))).isEqualTo(indexes);
             // An entry with the log time 2 s may have been saved until the log time two windows later.
-            assertThat(parseIndexes(runOnArchive(
-                            command, "--key", key, "--since=1970-01-01T00:00:03.5Z", "--until=1970-01-01T00:00:05Z")))
+            assertThat(parseMatchIndexes(runOnArchive(
+                            command,
+                            "--key",
+                            key,
+                            "--saved-since=1970-01-01T00:00:03.5Z",
+                            "--saved-until=1970-01-01T00:00:05Z")))
                     .isEqualTo(indexes.subList(2, 5));
         }
-        assertThat(runOnArchive("lookup --complete", "--key", key, "--since=2020-01-01T00:00Z")
+        assertThat(runOnArchive("lookup", "--key", key, "--since=2020-01-01T00:00Z")
                         .errors())
                 .contains("reaches beyond the archive");
     }
@@ -84,16 +89,14 @@ final class ArchiveQueryIT extends OfflineTestBase {
         List<Long> indexes = archiveSixWindows();
         Path segment = archive.resolve(Archive.getKey(0, findRange(indexes.getFirst())));
         flipBit(segment);
-        assertThat(runOnArchive("lookup --complete", "--key", key)
-                        .expectExitCode(1)
-                        .errors())
+        assertThat(runOnArchive("lookup", "--key", key).expectExitCode(1).errors())
                 .doesNotContain("provably");
         runOnArchive("read", "--shard", 0).expectExitCode(1);
 
         Files.delete(segment);
         assertThat(runOnArchive("lookup", "--key", key).expectExitCode(1).errors())
                 .contains("the archive lacks");
-        assertThat(parseIndexes(runOnArchive("lookup --complete", "--key", key, "--since=1970-01-01T00:00:05.5Z")))
+        assertThat(parseMatchIndexes(runOnArchive("lookup", "--key", key, "--saved-since=1970-01-01T00:00:05.5Z")))
                 .isEqualTo(indexes.subList(4, 6));
     }
 
@@ -110,9 +113,7 @@ final class ArchiveQueryIT extends OfflineTestBase {
 
         assertThat(runOnArchive("read", "--shard", 0).expectExitCode(1).output())
                 .isEmpty();
-        assertThat(runOnArchive("lookup --complete", "--key", key)
-                        .expectExitCode(1)
-                        .errors())
+        assertThat(runOnArchive("lookup", "--key", key).expectExitCode(1).errors())
                 .contains("does not continue");
     }
 
@@ -138,7 +139,7 @@ final class ArchiveQueryIT extends OfflineTestBase {
 
             server.coldKeys.removeAll(matchingKeys);
             Auditlog.Result restored = runOnS3(server, "lookup --trust-index", "--key", key);
-            assertThat(parseIndexes(restored)).isEqualTo(indexes);
+            assertThat(parseMatchIndexes(restored)).isEqualTo(indexes);
             assertThat(restored.errors()).contains("an unverified index can omit entries");
         }
     }
@@ -146,23 +147,41 @@ final class ArchiveQueryIT extends OfflineTestBase {
     @Test
     void aRangeBeyondTheLastSegmentIsNeverComplete() throws Exception {
         archiveSixWindows();
-        assertThat(runOnArchive("lookup --complete --until=1970-01-02T00:00Z", "--key", key)
-                        .expectExitCode(0)
+        assertThat(runOnArchive("lookup --until=1970-01-02T00:00Z", "--key", key)
+                        .expectExitCode(2)
                         .errors())
                 .contains("beyond the archive")
                 .doesNotContain("provably complete");
 
         Files.delete(SegmentFiles.list(archive).getLast().path());
 
-        assertThat(runOnArchive("lookup --complete", "--key", key)
-                        .expectExitCode(1)
-                        .errors())
+        assertThat(runOnArchive("lookup", "--key", key).expectExitCode(1).errors())
                 .contains("the archive lacks");
         assertThat(runOnArchive("download", root.resolve("copy")).output()).doesNotContain("holds every entry");
-        assertThat(runOnArchive("lookup --complete --until=1970-01-01T00:00:02Z", "--key", key)
-                        .expectExitCode(0)
-                        .errors())
-                .contains("provably complete");
+        assertThat(parseMatchIndexes(runOnArchive("lookup --saved-until=1970-01-01T00:00:02Z", "--key", key)))
+                .hasSize(2);
+    }
+
+    @Test
+    void aLookupNeedsEveryShardAndFindsAnEventInAnother() throws Exception {
+        long index = appendMatch(chain, "match");
+        runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
+        assertThat(runOnArchive("lookup --format csv", "--key", key)
+                        .expectExitCode(2)
+                        .output())
+                .contains("\"incomplete\"", "shard 1, the archive holds no segment");
+        TestChain other = new TestChain(cluster, 1);
+        String event = "{\"resourceType\":\"AuditEvent\",\"patient\":{\"identifier\":{\"value\":\"" + key + "\"}}}";
+        other.appendEntries(
+                new ProducerId(1, 0, 0),
+                List.of(new Entry(other.createEntries(1, 1).getFirst().key(), Bytes.fromUtf8(event))));
+        runOnArchive("archive", writeLog("other", other)).expectExitCode(0);
+
+        LookupOutput output =
+                LookupOutput.parse(runOnArchive("lookup", "--key", key)).expectOmissions();
+
+        assertThat(output.listIndexes()).containsExactly(index, 0L);
+        assertThat(output.listEntries()).containsExactly("match", event);
     }
 
     @Test
@@ -196,6 +215,8 @@ final class ArchiveQueryIT extends OfflineTestBase {
         for (String text : texts) {
             appendMatch(chain, text);
         }
+        runOnArchive("archive", writeLog("other", appendBlocks(new TestChain(cluster, 1), 1)))
+                .expectExitCode(0);
         runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
 
         assertThat(runOnArchive("lookup --format csv", "--key", key)
@@ -211,8 +232,9 @@ final class ArchiveQueryIT extends OfflineTestBase {
                         "\"'Mar 1\"\n",
                         "\"'\t'=1\"\n",
                         "\"a;'=1;'\"\"@b\n'+1; c\"\n",
-                        "\"Zoë said \"\"yes\"\",\nthen left\"\n");
-        assertThat(runOnArchive("lookup --complete --format text", "--key", key)
+                        "\"Zoë said \"\"yes\"\",\nthen left\"\n",
+                        "\"complete\"");
+        assertThat(runOnArchive("lookup --format text", "--key", key)
                         .expectExitCode(0)
                         .output())
                 .contains(
@@ -267,8 +289,8 @@ final class ArchiveQueryIT extends OfflineTestBase {
         chain.appendEntries(new ProducerId(1, 0, 0), List.of(new Entry(Bytes.fromUtf8(key), Bytes.fromUtf8("match"))));
         runOnArchive("archive", writeLog("data", appendBlocks(chain, 1))).expectExitCode(0);
         Files.createFile(archive.resolve(Archive.getKey(0, new SegmentRange(0, 0, 1000, 5))));
-        for (String command : List.of("lookup", "lookup --complete")) {
-            assertThat(parseIndexes(runOnArchive(command, "--key", key))).containsExactly(0L);
+        for (String command : List.of("lookup", "lookup --trust-index")) {
+            assertThat(parseMatchIndexes(runOnArchive(command, "--key", key))).containsExactly(0L);
         }
     }
 
@@ -294,8 +316,8 @@ final class ArchiveQueryIT extends OfflineTestBase {
                             .lines()
                             .count())
                     .isEqualTo(lost.firstIndex());
-            Auditlog.Result lookup = runOnArchive("lookup --complete --until=1970-01-01T00:00:01Z", "--key", key);
-            assertThat(parseIndexes(lookup)).containsExactly(indexes.getFirst());
+            Auditlog.Result lookup = runOnArchive("lookup --saved-until=1970-01-01T00:00:01Z", "--key", key);
+            assertThat(parseMatchIndexes(lookup)).containsExactly(indexes.getFirst());
             assertThat(lookup.errors().contains("instead of the newest")).isEqualTo(lostKey.endsWith(".index"));
         }
     }
@@ -317,7 +339,7 @@ final class ArchiveQueryIT extends OfflineTestBase {
         runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
         Path indexFile = archive.resolve(Archive.getIndexKey(0, findRange(index)));
         Files.write(indexFile, eraseKeys(Files.readAllBytes(indexFile)));
-        assertThat(parseIndexes(runOnArchive("lookup", "--key", key)))
+        assertThat(parseMatchIndexes(runOnArchive("lookup", "--key", key)))
                 .as("the matches of a default lookup")
                 .containsExactly(index);
     }
@@ -335,7 +357,8 @@ final class ArchiveQueryIT extends OfflineTestBase {
             assertThat(runOnS3(server, "lookup", "--key", key).expectExitCode(3).errors())
                     .contains("a restore is requested");
             server.coldKeys.removeAll(server.restoreRequests);
-            assertThat(parseIndexes(runOnS3(server, "lookup", "--key", key))).containsExactly(index);
+            assertThat(parseMatchIndexes(runOnS3(server, "lookup", "--key", key)))
+                    .containsExactly(index);
         }
     }
 

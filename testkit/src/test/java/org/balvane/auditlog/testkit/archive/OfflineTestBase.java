@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
@@ -108,13 +111,22 @@ abstract class OfflineTestBase {
                 .readAllAsString();
     }
 
-    /** Returns the indexes that a successful {@code read} or {@code lookup} printed. */
+    /** Returns the indexes that a successful {@code read} printed. */
     static List<Long> parseIndexes(Auditlog.Result result) {
         return result.expectExitCode(0)
                 .output()
                 .lines()
                 .map(line -> JsonMapper.shared().readTree(line).get("index").asLong())
                 .toList();
+    }
+
+    /** Returns the indexes that a {@code lookup} printed, whose verdict may omit only shard 1 and, with an index, what that does. */
+    static List<Long> parseMatchIndexes(Auditlog.Result result) {
+        LookupOutput output = LookupOutput.parse(result);
+        assertThat(output.verdict().get("omissions"))
+                .allMatch(omission -> omission.get("kind").asString().equals("unverified_index")
+                        || omission.get("shard").asInt() == 1);
+        return output.listIndexes();
     }
 
     /** Appends 50 other entries and one of {@link #key}, whose index it returns. */

@@ -28,6 +28,7 @@ import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,10 +66,10 @@ final class RetentionIT extends OfflineTestBase {
                         .output())
                 .contains(statement, "expired by member-0", "except shard 0 before index " + firstIndex);
         Auditlog.Result lookup = runOnArchive("lookup --complete", "--key", key);
-        assertThat(parseIndexes(lookup))
+        assertThat(LookupOutput.parse(lookup).listIndexes())
                 .isEqualTo(indexes.stream().filter(index -> index >= firstIndex).toList());
         assertThat(lookup.errors())
-                .contains("from index " + firstIndex + " on only", statement)
+                .contains(firstIndex + " entries, from shard 0 index 0", statement)
                 .doesNotContain("provably complete");
         assertThat(runOnArchive("read", "--shard", 0).expectExitCode(2).errors())
                 .contains(statement);
@@ -220,13 +221,13 @@ final class RetentionIT extends OfflineTestBase {
         long heldSize = SegmentFiles.list(archive).get(1).range().endIndex();
 
         Auditlog.Result lookup = runOnArchive("lookup --complete", "--key", key);
-        assertThat(parseIndexes(lookup))
+        assertThat(LookupOutput.parse(lookup).listIndexes())
                 .contains(indexes.getFirst())
                 .isEqualTo(indexes.stream()
                         .filter(index -> index < heldSize || index >= firstIndex)
                         .toList());
         assertThat(lookup.errors())
-                .contains("did not search the indexes [" + heldSize + ", " + firstIndex + ")")
+                .contains((firstIndex - heldSize) + " entries, from shard 0 index " + heldSize)
                 .doesNotContain("provably complete");
     }
 

@@ -129,7 +129,7 @@ class GatewayHttpIT {
                 .body());
 
         for (String mode : List.of("complete=false", "complete=true")) {
-            List<JsonNode> page = requestLookup("reader", mode + "&limit=2")
+            List<JsonNode> page = requestLookup("reader", mode + "&exclude_source=*&limit=2")
                     .body()
                     .lines()
                     .map(JSON::readTree)
@@ -139,7 +139,7 @@ class GatewayHttpIT {
                     .containsExactly("first", "second");
             assertThat(page.get(2).get("complete").asBoolean()).isFalse();
 
-            page = gateway.send(gateway.createRequest("reader", "/v1/lookup?" + mode)
+            page = gateway.send(gateway.createRequest("reader", "/v1/lookup?exclude_source=*&" + mode)
                             .headers(
                                     "Routing-Key",
                                     "Patient/paged",

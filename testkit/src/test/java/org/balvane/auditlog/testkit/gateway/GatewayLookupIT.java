@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,7 +46,7 @@ final class GatewayLookupIT {
 
     @Test
     void aRecordSavedWithoutItsKeyQualifiesTheVerdictOfEveryShard() throws Exception {
-        assertThat(fetchVerdict("a").get("complete").asBoolean()).isTrue();
+        assertThat(fetchVerdict("absent").get("complete").asBoolean()).isTrue();
 
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(gateway.post(
@@ -58,11 +62,51 @@ final class GatewayLookupIT {
         for (String key : List.of("a", "b", "c", "d", "e", "f")) {
             JsonNode verdict = fetchVerdict(key);
             assertThat(verdict.get("complete").asBoolean()).isFalse();
-            assertThat(verdict.get("verdict").asString()).contains("without their routing keys");
+            assertThat(verdict.get("verdict").asString()).contains("without patient keys");
         }
         assertThat(gateway.readAllEntries())
                 .filteredOn(entry -> GatewayProcess.decodeField(entry, "key").startsWith("auditlog:unkeyed:"))
                 .hasSize(2);
+    }
+
+    @Test
+    void aCursorContinuesALookupThatTheGatewayNoLongerRuns() throws Exception {
+        gateway.post("/v1/batches", "1\n2\n3", "Content-Type", "text/plain", "Routing-Key", "paged");
+        List<String> cursors = new ArrayList<>();
+        // The last of these displaces the first.
+        for (int count = 0; count < 5; count++) {
+            cursors.add(LookupOutput.parse(requestPage("paged").body())
+                    .verdict()
+                    .get("cursor")
+                    .asString());
+        }
+
+        for (String cursor : List.of(cursors.getLast(), cursors.getLast(), cursors.getFirst())) {
+            LookupOutput page = LookupOutput.parse(
+                    requestPage("paged", "Lookup-Cursor", cursor).body());
+            assertThat(page.expectOmissions().listEntries()).containsExactly("3");
+            assertThat(page.verdict().get("match_count").asInt()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aCursorIsRefusedOnceAnotherMatchPrecedesIt() throws Exception {
+        String event =
+                "{\"resourceType\":\"AuditEvent\",\"id\":\"%s\",\"patient\":{\"reference\":\"%sPatient/moved\"}}";
+        for (String id : List.of("a", "b", "c")) {
+            gateway.post("/fhir/AuditEvent", event.formatted(id, "https://mercy.example/"));
+        }
+        String cursor = LookupOutput.parse(requestPage("Patient/moved").body())
+                .verdict()
+                .get("cursor")
+                .asString();
+        assertThat(requestPage("Patient/moved", "Lookup-Cursor", cursor).statusCode())
+                .isEqualTo(200);
+
+        gateway.post("/fhir/AuditEvent", event.formatted("d", ""));
+
+        assertThat(requestPage("Patient/moved", "Lookup-Cursor", cursor).statusCode())
+                .isEqualTo(409);
     }
 
     @Test
@@ -99,9 +143,14 @@ final class GatewayLookupIT {
         assertThat(gateway.get("", "/ready").body()).isEqualTo("ok\n");
     }
 
+    private static HttpResponse<String> requestPage(String key, String... headers) throws Exception {
+        HttpRequest.Builder request = gateway.createRequest("reader", "/v1/lookup?limit=2&member=0&exclude_source=*")
+                .header("Routing-Key", key);
+        return gateway.send(headers.length == 0 ? request : request.headers(headers));
+    }
+
     private static JsonNode fetchVerdict(String key) throws Exception {
-        String body = gateway.send(gateway.createRequest("reader", "/v1/lookup?complete=true")
-                        .header("Routing-Key", key))
+        String body = gateway.send(gateway.createRequest("reader", "/v1/lookup").header("Routing-Key", key))
                 .body();
         return GatewayProcess.JSON.readTree(body.lines().toList().getLast());
     }

@@ -77,7 +77,9 @@ class GatewayRecordsIT {
                         "--client",
                         cluster.getDirectory().getMember(0).getClientFile(),
                         "--key",
-                        "mrn|a"))
+                        "mrn|a",
+                        "--member=0",
+                        "--exclude-source=*"))
                 .contains(Base64.getEncoder().encodeToString(event.getBytes(UTF_8)));
     }
 

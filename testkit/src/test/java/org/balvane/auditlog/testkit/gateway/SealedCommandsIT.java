@@ -14,6 +14,7 @@ import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,7 +104,7 @@ class SealedCommandsIT {
         lookup.getInputStream().close();
         assertThat(lookup.waitFor())
                 .as("the exit code once the consumer has closed the pipe")
-                .isZero();
+                .isEqualTo(2);
     }
 
     @Test
@@ -167,10 +168,10 @@ class SealedCommandsIT {
     }
 
     private static List<JsonNode> lookUp(int member, String key) throws Exception {
-        return Auditlog.runSuccessfully("lookup", "--client", getClient(member), "--key", key)
-                .lines()
-                .map(JSON::readTree)
-                .toList();
+        return LookupOutput.parse(
+                        Auditlog.run("lookup", "--client", getClient(member), "--key", key, "--exclude-source=*"))
+                .expectOmissions()
+                .matches();
     }
 
     private static Path getClient(int member) {

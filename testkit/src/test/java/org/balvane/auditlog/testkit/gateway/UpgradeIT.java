@@ -26,6 +26,7 @@ import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.Timeout;
@@ -288,11 +289,17 @@ final class UpgradeIT {
     }
 
     private List<String> lookUpEntries(int member, String key) throws Exception {
-        return parseLines(Auditlog.runSuccessfully(
-                        "lookup", "--client", getMember(member).getClientFile(), "--key", key))
-                .stream()
-                .map(entry -> GatewayProcess.decodeField(entry, "entry"))
-                .toList();
+        return LookupOutput.parse(Auditlog.run(
+                        "lookup",
+                        "--client",
+                        getMember(member).getClientFile(),
+                        "--key",
+                        key,
+                        "--member",
+                        member,
+                        "--exclude-source=*"))
+                .expectOmissions()
+                .listEntries();
     }
 
     private void auditWithReceipts(Path log) throws Exception {

@@ -18,6 +18,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.LookupOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -142,12 +143,12 @@ final class CeremonyIT {
         }
         List<Long> early = LongStream.range(0, 300).boxed().toList();
         List<Long> late = LongStream.range(800, 805).boxed().toList();
-        for (String mode : List.of("--timeout=30", "--complete")) {
+        for (String mode : List.of("--trust-index", "--complete")) {
             assertThat(findIndexes(client, mode, "--key=alice"))
                     .isEqualTo(Stream.concat(early.stream(), late.stream()).toList());
-            assertThat(findIndexes(client, mode, "--key=alice", "--since=" + start))
+            assertThat(findIndexes(client, mode, "--key=alice", "--saved-since=" + start))
                     .isEqualTo(late);
-            assertThat(findIndexes(client, mode, "--key=alice", "--until=" + end))
+            assertThat(findIndexes(client, mode, "--key=alice", "--saved-until=" + end))
                     .isEqualTo(early);
             assertThat(findIndexes(client, mode, "--key=carol")).isEmpty();
         }
@@ -181,18 +182,13 @@ final class CeremonyIT {
     }
 
     private static List<Long> findIndexes(Path client, String mode, String... options) throws Exception {
-        Auditlog.Result result = Auditlog.run(
-                        Stream.concat(Stream.of("lookup", "--client", client, mode), Stream.of(options))
-                                .toArray())
-                .expectExitCode(0);
+        LookupOutput output = LookupOutput.parse(
+                Auditlog.run(Stream.concat(Stream.of("lookup", "--client", client, mode), Stream.of(options))
+                        .toArray()));
         // The client holds its member's tag secret, but no identity.
-        assertThat(result.errors().contains("every plaintext entry")
-                        || result.errors().contains("provably complete"))
-                .isEqualTo(mode.equals("--complete"));
-        return result.output()
-                .lines()
-                .map(line -> JsonMapper.shared().readTree(line).get("index").asLong())
-                .toList();
+        assertThat(output.verdict().get("verdict").asString().contains("an unverified index"))
+                .isEqualTo(mode.equals("--trust-index"));
+        return output.listIndexes();
     }
 
     private void appendLines(Path client, String key, int lineCount, Path receipts) throws Exception {

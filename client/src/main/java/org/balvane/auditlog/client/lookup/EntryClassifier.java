@@ -1,0 +1,89 @@
+package org.balvane.auditlog.client.lookup;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.balvane.auditlog.client.event.TimeSpan;
+import org.balvane.auditlog.client.lookup.Finding.Candidate;
+import org.balvane.auditlog.client.lookup.Finding.Caveat;
+import org.balvane.auditlog.client.lookup.Omission.Kind;
+import org.balvane.auditlog.client.seal.Author;
+import org.balvane.auditlog.client.seal.EntryView;
+import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.client.seal.KeyTagger;
+import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.GapNotice;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.UnkeyedNotice;
+
+/** Opens a stored entry, and tells sealed entries and gateways' notices from the records that a {@link KeyMatcher} compares. Thread-safe. */
+final class EntryClassifier {
+    record Classification(EntryView view, List<Finding> findings) {}
+
+    private final KeyMatcher matcher;
+    private final List<Bytes> routingKeys;
+    private final Opener opener;
+
+    /** The routing keys, and their tags under each of the reader's tag secrets. */
+    private final Set<Bytes> storedKeys;
+
+    EntryClassifier(KeyMatcher matcher, KeyRing keys, int shardCount) throws IOException {
+        this.matcher = matcher;
+        routingKeys = matcher.listRoutingKeys();
+        opener = keys.createOpener();
+        storedKeys = new LinkedHashSet<>(routingKeys);
+        for (KeyTagger tagger : keys.createTaggers(shardCount)) {
+            routingKeys.forEach(key -> storedKeys.add(tagger.computeTag(key)));
+        }
+    }
+
+    Set<Bytes> getStoredKeys() {
+        return storedKeys;
+    }
+
+    Classification classifyEntry(Bytes storedKey, Bytes data, Author author, String memberName) {
+        EntryView view = opener.open(storedKey, data, author);
+        List<Finding> findings = new ArrayList<>();
+        switch (view.seal()) {
+            case CLOSED, INVALID -> {
+                // Anybody can copy a tag from the log, and an event can name other patients than that of its tag.
+                findings.add(Caveat.create(Kind.UNOPENED, null, KeyMatcher.ANY_TIME));
+                if (storedKeys.contains(storedKey)) {
+                    findings.add(new Candidate(data, null, null, null));
+                }
+            }
+            case NONE, OPENED, AUTHOR_UNVERIFIED -> {
+                boolean mayBeNotice = view.seal() == EntryView.Seal.NONE && !routingKeys.contains(storedKey);
+                if (mayBeNotice && storedKey.equals(GapNotice.KEY)) {
+                    findings.addAll(classifyGap(data));
+                } else if (mayBeNotice && UnkeyedNotice.isNoticeKey(storedKey)) {
+                    findings.add(Caveat.create(Kind.UNKEYED, null, null));
+                } else {
+                    findings.addAll(matcher.classifyRecord(view.key(), view.data(), memberName));
+                }
+            }
+        }
+        return new Classification(view, findings);
+    }
+
+    private static List<Finding> classifyGap(Bytes data) {
+        try {
+            GapNotice gap = Json.parse(data, GapNotice.class);
+            // A gateway's clock can step back.
+            TimeSpan period = new TimeSpan(
+                    Instant.ofEpochMilli(Math.min(gap.fromMillis(), gap.toMillis())),
+                    Instant.ofEpochMilli(Math.max(gap.fromMillis(), gap.toMillis())));
+            return gap.cause().mayLoseRecords()
+                    ? List.of(new Caveat(Kind.GAP, gap.source(), gap.cause().getLabel(), period, null))
+                    : List.of();
+        } catch (FormatException _) {
+            // A later release may have written it.
+            return List.of(new Caveat(Kind.GAP, null, "unreadable", KeyMatcher.ANY_TIME, null));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package org.balvane.auditlog.client.lookup;
+
+import java.util.List;
+import org.balvane.auditlog.client.event.PatientId;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+
+/**
+ * What a lookup searches for, and the scope of its verdict.
+ *
+ * @param keys routing keys or patient references. Several state that all of them mean one subject
+ * @param eventPeriod when the events happened
+ * @param savePeriod limits the scope, and the scan, to the entries that may have been saved in it
+ * @param members limits the scope to the entries of these members, by name or number; empty for all
+ * @param excludedSources the sources whose gap entries and unkeyed records the verdict does not cover
+ * @param trustsIndex whether to read only the entries that an unverified index names. The verdict is then never complete
+ */
+public record LookupQuery(
+        List<Bytes> keys,
+        Period eventPeriod,
+        Period savePeriod,
+        List<String> members,
+        List<String> excludedSources,
+        boolean trustsIndex) {
+    /** In {@link #excludedSources}, stands for every source. */
+    public static final String ALL_SOURCES = "*";
+
+    public LookupQuery {
+        keys = keys.stream().distinct().toList();
+        members = List.copyOf(members);
+        excludedSources = List.copyOf(excludedSources);
+        if (keys.isEmpty()) {
+            throw new FormatException("keys is empty; expected at least one key");
+        }
+        keys.forEach(key -> FormatException.checkRange("key length in bytes", key.length(), 0, Limits.MAX_KEY_BYTES));
+    }
+
+    /** Returns a query for {@code keys} in the whole log. */
+    public static LookupQuery forKeys(Bytes... keys) {
+        return new LookupQuery(List.of(keys), Period.ALL, Period.ALL, List.of(), List.of(), false);
+    }
+
+    public LookupQuery withEventPeriod(Period period) {
+        return new LookupQuery(keys, period, savePeriod, members, excludedSources, trustsIndex);
+    }
+
+    public LookupQuery withSavePeriod(Period period) {
+        return new LookupQuery(keys, eventPeriod, period, members, excludedSources, trustsIndex);
+    }
+
+    public LookupQuery withMembers(String... namesOrNumbers) {
+        return new LookupQuery(keys, eventPeriod, savePeriod, List.of(namesOrNumbers), excludedSources, trustsIndex);
+    }
+
+    public LookupQuery withExcludedSources(String... sources) {
+        return new LookupQuery(keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex);
+    }
+
+    public LookupQuery withTrustedIndex() {
+        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, true);
+    }
+
+    /** Returns whether a key has the form of a patient's, so that a key of another form is known not to be a patient's key. */
+    boolean hasPatientKey() {
+        return keys.stream().anyMatch(key -> KeyMatcher.hasPatientForm(PatientId.parse(key.toUtf8())));
+    }
+
+    /** A number includes every organization that has had it; a name includes only one. */
+    boolean includesMember(int number, String name) {
+        return members.isEmpty() || members.contains(name) || members.contains(Integer.toString(number));
+    }
+}

@@ -1,0 +1,208 @@
+package org.balvane.auditlog.client.lookup;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.balvane.auditlog.client.EntryMetadata;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.event.TimeSpan;
+import org.balvane.auditlog.client.lookup.EntryClassifier.Classification;
+import org.balvane.auditlog.client.lookup.Finding.Candidate;
+import org.balvane.auditlog.client.lookup.Finding.Caveat;
+import org.balvane.auditlog.client.lookup.Omission.Kind;
+import org.balvane.auditlog.client.seal.Author;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.VerificationException;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Lookup} in one shard. It applies the query's members and periods to the entries that a {@link SearchableLog} passes. */
+public final class ShardSearch {
+    /** An entry can be a thousand times longer once it is opened, so only this many are open at a time. */
+    private static final int CHUNK_ENTRY_COUNT = 128;
+
+    /** Finds the start of the entries that may have been saved at or after a time. */
+    public interface StartFinder {
+        RangeStart findRangeStart(long sinceMillis) throws IOException, VerificationException, InterruptedException;
+    }
+
+    private final int shard;
+    private final int shardCount;
+    private final boolean isKeyShard;
+    private final LookupQuery query;
+    private final EntryClassifier classifier;
+    private final MatchCollector collector;
+    private final OmissionCounter omissions;
+    private RangeStart start = RangeStart.LOG_START;
+    private long endIndex;
+    private @Nullable Instant archiveEnd;
+
+    /** An entry before this index that states no time happened before the event period. */
+    private long firstUntimedIndex;
+
+    ShardSearch(
+            int shard,
+            int shardCount,
+            LookupQuery query,
+            EntryClassifier classifier,
+            MatchCollector collector,
+            OmissionCounter omissions) {
+        this.shard = shard;
+        this.shardCount = shardCount;
+        this.query = query;
+        this.classifier = classifier;
+        this.collector = collector;
+        this.omissions = omissions;
+        isKeyShard = shard == Entry.computeShard(query.keys().getFirst(), shardCount);
+    }
+
+    public int getShard() {
+        return shard;
+    }
+
+    public LookupQuery getQuery() {
+        return query;
+    }
+
+    /** Returns whether this is the shard of the query's first key. A lookup fails if it cannot read that one at all. */
+    public boolean isKeyShard() {
+        return isKeyShard;
+    }
+
+    /** Returns the routing keys and tags to search in this shard's index. */
+    public List<Bytes> listStoredKeys() {
+        return classifier.getStoredKeys().stream()
+                .filter(key -> Entry.computeShard(key, shardCount) == shard)
+                .toList();
+    }
+
+    /**
+     * Sets the range to search, and returns its start. It ends at {@code treeSize}, or at the log time that ends the save period.
+     *
+     * @param archiveEnd the log time at which the shard ends, if it is that of an archive
+     */
+    public RangeStart startRange(long treeSize, @Nullable Instant archiveEnd, StartFinder finder)
+            throws IOException, VerificationException, InterruptedException {
+        this.archiveEnd = archiveEnd;
+        start = finder.findRangeStart(query.savePeriod().getSinceMillis());
+        firstUntimedIndex =
+                finder.findRangeStart(query.eventPeriod().getSinceMillis()).index();
+        endIndex = treeSize;
+        return start;
+    }
+
+    /** Reports that {@code entryCount} entries from {@code firstIndex} on were not searched. */
+    public void addUnsearched(long firstIndex, long entryCount, String reason) {
+        omissions.addOmission(new Omission(Kind.UNSEARCHED, null, null, entryCount, shard, firstIndex, reason));
+    }
+
+    /** Reports that a part of unknown size was not searched. */
+    public void addUnsearched(String reason) {
+        omissions.addOmission(Omission.create(Kind.UNSEARCHED, shard, reason));
+    }
+
+    public boolean isInRange(long index, long timeMillis) {
+        return index >= start.index()
+                && index < endIndex
+                && timeMillis < query.savePeriod().getUntilMillis();
+    }
+
+    /** Searches a page of verified entries. Pages must come in index order. */
+    public void addPage(List<LogEntry> page) throws IOException, InterruptedException {
+        addCandidates(page.parallelStream()
+                .filter(entry -> inspectEntry(
+                        entry.getMetadata(), entry.getAuthor(), entry.getLeaf().key(), entry.getData()))
+                .toList());
+    }
+
+    /**
+     * Returns whether an entry may be a match, and must then go to {@link #addCandidates}. Otherwise it has been counted for the
+     * verdict. Thread-safe, and independent of order.
+     */
+    public boolean inspectEntry(EntryMetadata entry, Author author, Bytes storedKey, Bytes data) {
+        if (!isInScope(entry)) {
+            return false;
+        }
+        if (classifier.getStoredKeys().contains(storedKey)) {
+            return true;
+        }
+        List<Finding> findings = classifier
+                .classifyEntry(storedKey, data, author, entry.memberName())
+                .findings();
+        if (findings.stream().anyMatch(Candidate.class::isInstance)) {
+            return true;
+        }
+        findings.forEach(finding -> addCaveat(entry, (Caveat) finding));
+        return false;
+    }
+
+    /** Searches entries that {@link #inspectEntry} or an index selected, in index order. */
+    public void addCandidates(List<LogEntry> entries) throws IOException, InterruptedException {
+        for (List<LogEntry> chunk : entries.stream()
+                .filter(entry -> isInScope(entry.getMetadata()))
+                .gather(Gatherers.windowFixed(CHUNK_ENTRY_COUNT))
+                .toList()) {
+            List<Classification> classifications = chunk.parallelStream()
+                    .map(entry -> classifier.classifyEntry(
+                            entry.getLeaf().key(),
+                            entry.getData(),
+                            entry.getAuthor(),
+                            entry.getMetadata().memberName()))
+                    .toList();
+            for (int index = 0; index < chunk.size(); index++) {
+                addFindings(chunk.get(index).getMetadata(), classifications.get(index));
+            }
+        }
+    }
+
+    LookupVerdict.ShardRange getRange() {
+        return new LookupVerdict.ShardRange(shard, Math.min(start.index(), endIndex), endIndex, archiveEnd);
+    }
+
+    private boolean isInScope(EntryMetadata entry) {
+        return isInRange(entry.index(), entry.timeMillis())
+                && query.includesMember(entry.producer().member(), entry.memberName());
+    }
+
+    private void addFindings(EntryMetadata entry, Classification classification)
+            throws IOException, InterruptedException {
+        for (Finding finding : classification.findings()) {
+            switch (finding) {
+                case Caveat caveat -> addCaveat(entry, caveat);
+                case Candidate candidate -> addCandidate(entry, classification, candidate);
+            }
+        }
+    }
+
+    private void addCandidate(EntryMetadata entry, Classification classification, Candidate candidate)
+            throws IOException, InterruptedException {
+        if (candidate.origin() != null) {
+            collector.addOrigin(candidate.origin());
+        }
+        if (!mayBeInEventPeriod(entry, candidate.time())) {
+            return;
+        }
+        boolean isUntimed = candidate.time() == null;
+        if (isUntimed && entry.timeMillis() >= query.eventPeriod().getUntilMillis()) {
+            collector.addCaveat(entry, Caveat.create(Kind.UNTIMED, null, null));
+            return;
+        }
+        boolean isEarly = entry.timeMillis() < query.savePeriod().getSinceMillis()
+                || (isUntimed && entry.timeMillis() < query.eventPeriod().getSinceMillis());
+        collector.addCandidate(entry, classification.view(), candidate, isKeyShard, isEarly);
+    }
+
+    private void addCaveat(EntryMetadata entry, Caveat caveat) {
+        if (mayBeInEventPeriod(entry, caveat.time())) {
+            collector.addCaveat(entry, caveat);
+        }
+    }
+
+    /** Of a record without a time it is known only that it happened before it was saved. */
+    private boolean mayBeInEventPeriod(EntryMetadata entry, @Nullable TimeSpan time) {
+        return time == null
+                ? entry.index() >= firstUntimedIndex
+                : query.eventPeriod().overlaps(time);
+    }
+}
