@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.history.CodeParameters;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,15 @@ public final class RandomValues {
                         () -> MerkleFrontier.EMPTY.append(createBytes(random.nextInt(20) * Hash.LENGTH))),
                 Map.entry(Member.class, this::createMember),
                 Map.entry(Configuration.class, this::createConfiguration),
+                Map.entry(RangeDescriptor.class, this::createRange),
+                Map.entry(
+                        Custody.class,
+                        () -> new Custody(
+                                createRange(),
+                                random.nextInt(100),
+                                new CodeParameters(45, random.nextInt(1, 45)),
+                                random.nextInt(1, 1 << 30),
+                                create(Hash.class))),
                 Map.entry(Bundle.class, this::createBundle),
                 Map.entry(Block.class, this::createBlock));
     }
@@ -116,6 +128,20 @@ public final class RandomValues {
                 createMany(Member.class, 4),
                 createMany(Auditor.class, random.nextInt(3)),
                 createMany(ClientId.class, random.nextInt(3)));
+    }
+
+    private RangeDescriptor createRange() {
+        long firstHeight = random.nextLong(1L << 40);
+        long firstIndex = random.nextLong(1L << 40);
+        return new RangeDescriptor(
+                random.nextLong(1L << 40),
+                firstHeight,
+                firstHeight + random.nextInt(RangeDescriptor.MAX_BLOCK_COUNT),
+                firstIndex,
+                firstIndex + random.nextInt(1 << 20),
+                random.nextLong(1L << 40),
+                create(Hash.class),
+                create(Hash.class));
     }
 
     private Bundle createBundle() {
