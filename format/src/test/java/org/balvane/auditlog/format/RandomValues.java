@@ -46,9 +46,10 @@ public final class RandomValues {
                         () -> new Custody(
                                 createRange(),
                                 random.nextInt(100),
-                                new CodeParameters(45, random.nextInt(1, 45)),
+                                create(CodeParameters.class),
                                 random.nextInt(1, 1 << 30),
                                 create(Hash.class))),
+                Map.entry(CodeParameters.class, () -> new CodeParameters(45, random.nextInt(1, 45))),
                 Map.entry(Bundle.class, this::createBundle),
                 Map.entry(Block.class, this::createBlock));
     }
