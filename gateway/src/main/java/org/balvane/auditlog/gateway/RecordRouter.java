@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.Extraction;
+import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
@@ -58,17 +59,14 @@ public record RecordRouter(
      */
     public Routing routeRecord(Bytes record, JsonNode value, @Nullable Bytes senderKey) {
         Extraction extraction = extractor.apply(record);
-        List<AuditEvent> contents = extraction.events().isEmpty()
-                ? List.of(new AuditEvent(List.of(record), record, null, null, List.of()))
-                : Stream.concat(extraction.events().stream(), extraction.remainders().stream())
-                        .toList();
+        List<AuditEvent> contents = listContents(record, extraction);
         Set<String> missingKeys = new LinkedHashSet<>();
         List<Bytes> recordKeys = selectKeys(value, missingKeys::add);
         Set<Bytes> unusedKeys = new HashSet<>(recordKeys);
         List<Part> parts = new ArrayList<>(contents.size());
         for (AuditEvent content : contents) {
             // A key that belongs to one of several events must not show the others.
-            List<Bytes> keys = keyPointer == null || extraction.events().size() < 2
+            List<Bytes> keys = keyPointer == null || extraction.events().size() < 2 || contents.size() == 1
                     ? new ArrayList<>(recordKeys)
                     : selectKeysOfPart(content, missingKeys::add);
             if (keys.isEmpty() && senderKey != null) {
@@ -84,6 +82,17 @@ public record RecordRouter(
                     "the record is split into its events, so key_pointer " + keyPointer + " must select in each event");
         }
         return new Routing(parts, List.copyOf(missingKeys));
+    }
+
+    private static List<AuditEvent> listContents(Bytes record, Extraction extraction) {
+        if (extraction.events().isEmpty() || !extraction.isSplittable()) {
+            List<PatientId> patients = extraction.events().stream()
+                    .flatMap(event -> event.patients().stream())
+                    .toList();
+            return List.of(new AuditEvent(List.of(record), record, null, null, patients));
+        }
+        return Stream.concat(extraction.events().stream(), extraction.remainders().stream())
+                .toList();
     }
 
     private List<Bytes> selectKeysOfPart(AuditEvent content, Consumer<String> missingKeys) {

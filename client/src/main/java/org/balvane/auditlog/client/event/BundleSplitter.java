@@ -64,7 +64,7 @@ final class BundleSplitter {
         if (targets.isEmpty() && !patients.hasUsedDefaultServer()) {
             return new AuditEvent(List.of(data), data, event.findId(), event.findTime(), patients.toList());
         }
-        List<Bytes> slices = new ArrayList<>(List.of(createBundleStart(server), data, ENTRY_END));
+        List<Bytes> slices = new ArrayList<>(List.of(createBundleStart(fullUrl), data, ENTRY_END));
         slices.addAll(targetSlices);
         slices.add(BUNDLE_END);
         return new AuditEvent(slices, data, event.findId(), event.findTime(), patients.toList());
@@ -112,12 +112,19 @@ final class BundleSplitter {
         return server == null ? bundleServer : server;
     }
 
-    private Bytes createBundleStart(@Nullable String server) {
-        String link = server == null
-                ? ""
-                : "\"link\":[{\"relation\":\"self\",\"url\":" + new StringNode(server + "/AuditEvent") + "}],";
-        budget.tryAddBytes(link.length());
-        return Bytes.fromUtf8(
-                "{\"resourceType\":\"Bundle\",\"type\":\"collection\"," + link + "\"entry\":[{\"resource\":");
+    /** Keeps only the URLs that state a server, so that a resent event has the same bytes in a Bundle with other metadata. */
+    private Bytes createBundleStart(@Nullable String fullUrl) {
+        StringBuilder start = new StringBuilder("{\"resourceType\":\"Bundle\",\"type\":\"collection\",");
+        if (bundleServer != null) {
+            start.append("\"link\":[{\"relation\":\"self\",\"url\":")
+                    .append(new StringNode(bundleServer + "/AuditEvent"))
+                    .append("}],");
+        }
+        start.append("\"entry\":[{");
+        if (fullUrl != null && FhirUrls.parseAddress(fullUrl, null).server() != null) {
+            start.append("\"fullUrl\":").append(new StringNode(fullUrl)).append(',');
+        }
+        budget.tryAddBytes(start.length());
+        return Bytes.fromUtf8(start.append("\"resource\":").toString());
     }
 }

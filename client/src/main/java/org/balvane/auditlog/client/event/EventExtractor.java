@@ -22,6 +22,7 @@ public final class EventExtractor {
     private final @Nullable String defaultServer;
     private final List<AuditEvent> events = new ArrayList<>();
     private final List<AuditEvent> remainders = new ArrayList<>();
+    private boolean isSplittable = true;
 
     private EventExtractor(ExtractionBudget budget, @Nullable String defaultServer) {
         this.budget = budget;
@@ -40,20 +41,23 @@ public final class EventExtractor {
         ExtractionBudget budget = new ExtractionBudget();
         List<Region> regions = RegionScanner.findRegions(record, budget);
         if (regions.isEmpty()) {
-            return budget.isComplete() ? Extraction.EMPTY : new Extraction(List.of(), List.of(), false);
+            return new Extraction(List.of(), budget.isComplete());
         }
         EventExtractor extractor = new EventExtractor(budget, defaultServer);
-        extractor.readContainer(record, regions);
-        return new Extraction(extractor.events, extractor.remainders, budget.isComplete());
+        extractor.readContainer(record, regions, false);
+        // The events after the limit would lack the resources that they refer to.
+        return budget.isExhausted()
+                ? new Extraction(List.of(), false)
+                : new Extraction(extractor.events, extractor.remainders, extractor.isSplittable, budget.isComplete());
     }
 
-    private void readContainer(Bytes container, List<Region> regions) {
+    private void readContainer(Bytes container, List<Region> regions, boolean isString) {
         int eventCount = events.size();
         int remainderCount = remainders.size();
         regions.forEach(this::readRegion);
         List<Bytes> gaps = findGaps(container, regions);
-        boolean hasEnvelope =
-                gaps.stream().anyMatch(gap -> !SEPARATORS.matcher(gap.toUtf8()).matches());
+        boolean hasEnvelope = hasContent(gaps);
+        isSplittable &= !(isString ? hasEnvelope : hasContent(gaps.subList(1, regions.size())));
         AuditEvent last = events.getLast();
         if (events.size() == eventCount + 1
                 && remainders.size() == remainderCount
@@ -67,6 +71,10 @@ public final class EventExtractor {
             gaps.forEach(gap -> slices.addAll(List.of(PLACEHOLDER, gap)));
             remainders.add(new AuditEvent(slices.subList(1, slices.size()), Bytes.EMPTY, null, null, List.of()));
         }
+    }
+
+    private static boolean hasContent(List<Bytes> gaps) {
+        return gaps.stream().anyMatch(gap -> !SEPARATORS.matcher(gap.toUtf8()).matches());
     }
 
     /** Returns the slices of {@code container} before, between and after {@code regions}. */
@@ -87,7 +95,7 @@ public final class EventExtractor {
             case Region.FhirEvent event ->
                 events.add(new BundleSplitter(List.of(), defaultServer, budget).readEvent(event.data(), null));
             case Region.AtnaMessage message -> events.add(AtnaReader.readEvent(message.data(), budget));
-            case Region.WrappedText wrapped -> readContainer(wrapped.text(), wrapped.regions());
+            case Region.WrappedText wrapped -> readContainer(wrapped.text(), wrapped.regions(), true);
             case Region.Bundle bundle -> readBundle(bundle);
         }
     }
@@ -99,7 +107,7 @@ public final class EventExtractor {
             if (entry.regions().size() == 1 && entry.relativeUrl().startsWith("AuditEvent/")) {
                 events.add(splitter.readEvent(entry.regions().getFirst().data(), entry.fullUrl()));
             } else if (!entry.regions().isEmpty()) {
-                readContainer(entry.data(), entry.regions());
+                readContainer(entry.data(), entry.regions(), false);
             }
         }
         for (BundleEntry entry : bundle.entries()) {

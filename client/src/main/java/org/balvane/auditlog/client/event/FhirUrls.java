@@ -17,8 +17,9 @@ final class FhirUrls {
 
     private static final Pattern PATIENT_SEARCH = Pattern.compile("(?:^|/)Patient(?:/[^/?#]*)?/?\\?");
 
-    /** The end of a search URL's path after its base: an optional resource type, then an optional operation. */
-    private static final Pattern SEARCH_PATH = Pattern.compile("(?:/[A-Z][a-z][A-Za-z]*+)?(?:/_search|/\\$[^/]*+)?/?$");
+    /** The end of a search URL's path after its base: an optional resource type and id, then an optional operation. */
+    private static final Pattern SEARCH_PATH = Pattern.compile(
+            "(?:/[A-Z][a-z][A-Za-z]*+(?:/(?![A-Z][a-z])[^/]++(?=/[_$]))?)?(?:/_search|/_history|/\\$[^/]*+)?/?$");
 
     /** The groups are the optional base and {@code TYPE/ID}. */
     private static final Pattern RESOURCE_URL =

@@ -16,7 +16,8 @@ public record PatientId(String key, @Nullable String server) {
     private static final Pattern REFERENCE =
             Pattern.compile("(?:((?i:https?)://[^?#|]*)/)?(Patient/[^/?#|]+)(?:/_history/[^/]+)?/?");
 
-    private static final Pattern BASE_URL = Pattern.compile("(?i:https?)://(?:[^/@]*@)?([^/?#]+)([^?#]*)");
+    private static final Pattern BASE_URL =
+            Pattern.compile("(?i:https?)://(?:[^/@]*@)?([^/?#\\p{Cs}]+)([^?#\\p{Cs}]*)");
 
     /** Returns the patient that {@code text} names as a FHIR reference or an HL7 CX identifier. Any other text is its own key. */
     public static PatientId parse(String text) {

@@ -10,6 +10,10 @@ final class XmlReaders {
     private XmlReaders() {}
 
     static XMLStreamReader createReader(String text) throws XMLStreamException {
+        // The JDK's reader still scans a DTD that it ignores, and throws unchecked exceptions on a malformed one.
+        if (text.contains("<!DOCTYPE")) {
+            throw new XMLStreamException("the text has a DOCTYPE; expected none");
+        }
         XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);

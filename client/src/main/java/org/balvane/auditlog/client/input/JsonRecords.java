@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.input;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,9 @@ import tools.jackson.core.StreamReadCapability;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.filter.FilteringParserDelegate;
+import tools.jackson.core.filter.JsonPointerBasedFilter;
+import tools.jackson.core.filter.TokenFilter;
 import tools.jackson.core.util.JacksonFeatureSet;
 import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationFeature;
@@ -122,6 +126,26 @@ public final class JsonRecords {
     private static void checkEnd(JsonParser parser) {
         if (parser.nextToken() != null) {
             throw createError(parser.currentTokenLocation(), "a second value follows the first");
+        }
+    }
+
+    /** Returns whether the malformed {@code record} has a whole number or non-empty string at {@code pointer} before its first syntax error. */
+    public static boolean hasIdBeforeError(Bytes record, JsonPointer pointer) {
+        // In this encoding, invalid UTF-8 inside a string is no error.
+        String text = new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1);
+        try (JsonParser parser = new FilteringParserDelegate(
+                MAPPER.createParser(text),
+                new JsonPointerBasedFilter(pointer),
+                TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
+                false)) {
+            JsonToken token = parser.nextToken();
+            return token == JsonToken.VALUE_STRING
+                    ? !parser.getString().isEmpty()
+                    : token != null
+                            && token.isNumeric()
+                            && parser.currentLocation().getCharOffset() < text.length();
+        } catch (JacksonException _) {
+            return false;
         }
     }
 

@@ -68,6 +68,7 @@ class EventExtractorTest {
             Observation?patient=Patient/17; Patient/17
             patient=17,18&code=1; Patient/17 Patient/18
             https://a/fhir/Observation?subject%3APatient=17; https://a/fhir/Patient/17
+            https://a/Fhir/Encounter/1/$everything?patient=17; https://a/Fhir/Patient/17
             Observation?subject=https%3A%2F%2Fb%2FPatient%2F17&performer=Practitioner/4; https://b/Patient/17
             Observation?subject=Group/17&identifier=s|1&_id=2&patient:missing=true&patient.name=x; ``
             Observation?encounter.patient.identifier=s|1; s|1
@@ -193,6 +194,15 @@ class EventExtractorTest {
     }
 
     @Test
+    void keepsServerOfReferencedResourceThatDiffersFromEvent() {
+        String bundle = createBundle(
+                "{\"fullUrl\":\"https://a/AuditEvent/1\",\"resource\":" + createEvent("urn:uuid:1") + "}",
+                "{\"fullUrl\":\"urn:uuid:1\",\"resource\":{\"resourceType\":\"Patient\",\"id\":\"1\"}}");
+
+        assertThat(describePatients(bundle)).containsExactly("urn:uuid:1 Patient/1");
+    }
+
+    @Test
     void statesDefaultServerInData() {
         String relative = createEvent("Patient/1");
         String absolute = createEvent("https://b/Patient/1");
@@ -210,7 +220,7 @@ class EventExtractorTest {
     @ValueSource(
             strings = {"", "nurse-4 read Patient/17", "POST /fhir/AuditEvent 201", "{\"type\":\"AuditEvent\"} {\""})
     void findsNoEventInOtherRecord(String record) {
-        assertThat(extractEvents(record)).isEqualTo(new Extraction(List.of(), List.of(), true));
+        assertThat(extractEvents(record)).isEqualTo(new Extraction(List.of(), true));
     }
 
     @ParameterizedTest
@@ -220,6 +230,7 @@ class EventExtractorTest {
                 "1,\"{\"\"resourceType\"\":\"\"AuditEvent\"\"}\"",
                 "{\"resourceType\":\"Bundle\",\"entry\":[{\"resource\":{\"resourceType\":\"AuditEvent\"}},",
                 "<AuditMessage><EventIdentification",
+                "<AuditMessage><ParticipantObjectQuery>&lt;!DOCTYPE a [&#x1F600;]&gt;</ParticipantObjectQuery></AuditMessage>",
                 "<AuditEvent xmlns=\"http://hl7.org/fhir\"/>"
             })
     void reportsUnreadableEvent(String record) {

@@ -67,11 +67,16 @@ final class BatchParser {
         return text == null ? null : JsonPointer.compile(text);
     }
 
+    /** Reads a record that is not JSON, or is malformed. */
     private void readTextRecord(Bytes data) {
         if (data.length() > Limits.MAX_ENTRY_BYTES) {
             builder.reserveTree(data.length());
         }
-        builder.addRecord(routeRecord(data, MissingNode.getInstance(), version), null);
+        builder.addRecord(
+                routeRecord(data, MissingNode.getInstance(), version),
+                idPointer != null && JsonRecords.hasIdBeforeError(data, idPointer)
+                        ? Idempotency.computeForRecord(call.caller(), data)
+                        : null);
     }
 
     private void readJsonRecord(Bytes data) {

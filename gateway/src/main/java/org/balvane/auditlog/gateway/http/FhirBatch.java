@@ -65,7 +65,12 @@ final class FhirBatch {
         Bytes array = JsonRecords.findProperty(body, "entry");
         List<Bytes> entries = array == null ? List.of() : JsonRecords.splitValues(array, Batch.MAX_ENTRY_COUNT + 1);
         FormatException.checkRange("the number of entries", entries.size(), 0, Batch.MAX_ENTRY_COUNT);
-        readEntries(body, entries, EventExtractor.extractEvents(body, context.fhirServer()));
+        Extraction extraction = EventExtractor.extractEvents(body, context.fhirServer());
+        if (extraction.events().isEmpty() && !extraction.isComplete()) {
+            throw new FormatException(
+                    "the events of the Bundle cannot be read within the gateway's limits; expected fewer entries or patients");
+        }
+        readEntries(body, entries, extraction);
         for (int index = 0; index < results.size() && type.equals("transaction"); index++) {
             if (!results.get(index).detail().isEmpty()) {
                 throw new HttpError(
@@ -147,7 +152,7 @@ final class FhirBatch {
             return new Result(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(event.getLength()));
         }
-        Routing routing = new RecordRouter(_ -> new Extraction(List.of(event), List.of(), true), null)
+        Routing routing = new RecordRouter(_ -> new Extraction(List.of(event), true), null)
                 .routeRecord(event.resource(), MissingNode.getInstance(), call.findRoutingKey());
         if (!routing.missingKeys().isEmpty()) {
             return new Result(

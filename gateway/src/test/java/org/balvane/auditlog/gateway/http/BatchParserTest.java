@@ -106,9 +106,13 @@ final class BatchParserTest {
 
     @Test
     void identifiesOnlyRecordsWithAnId() {
-        assertThat(parseBatch(SAVING_QUERY, Reply.NDJSON, "x\n{'id':1}\nx").records())
+        assertThat(parseBatch(
+                                SAVING_QUERY,
+                                Reply.NDJSON,
+                                "x\n{'id':1}\nx\n{'n':'Müller','id':'a'}\n{'id':2,'cut\n{'id':2\n{'id':'cut")
+                        .records())
                 .map(record -> record.identity() != null)
-                .containsExactly(false, true, false);
+                .containsExactly(false, true, false, true, true, false, false);
     }
 
     @Test
@@ -144,6 +148,18 @@ final class BatchParserTest {
                 .satisfies(record -> assertThat(
                                 record.identifyEntry(record.entries().getFirst()))
                         .isEqualTo(stored));
+    }
+
+    @Test
+    void keepsTheBytesOfARecordThatQuotesEvents() {
+        String statement = "INSERT " + createBundle(2, "");
+        for (String record :
+                List.of("{'user':'u','sql':'" + statement.replace("'", "\\'") + "'}", statement + "; " + statement)) {
+            Batch batch = parseBatch("", "text/plain", record);
+
+            assertThat(batch.records()).map(BatchParserTest::decodeData).containsExactly(record);
+            assertThat(listKeys(batch)).containsExactly("Patient/0", "Patient/1");
+        }
     }
 
     @Test
