@@ -37,7 +37,7 @@ final class ProducerStateQuery {
 
     static String describeMissingNonce(int shard) {
         return "shard " + shard + " takes no plaintext until it has ledger version 3, because equal entries of two"
-                + " processes could become one; upgrade its nodes, or seal the entries";
+                + " processes could become one; seal the entries, or activate a newer version";
     }
 
     static CompletableFuture<ProducerState> fetchEnd(ShardContext shard, ProducerId producer) {

@@ -17,7 +17,6 @@ import org.balvane.auditlog.client.AppendException.Reason;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
@@ -427,25 +426,5 @@ final class AppendTest extends ClientTestBase {
             }
         }
         assertThat(shard.getTexts()).containsExactly("spooled", "new", "new");
-    }
-
-    @Test
-    @ExpectedFailure(message = "(?s).*index after the copy's entry.*")
-    void identicalEntryOfACopyOfABusyProcessIsNoRetry() throws Exception {
-        for (int member = 0; member < MockShard.MEMBER_COUNT; member++) {
-            // The first entry has no receipt until the second is signed.
-            setLie(
-                    member,
-                    Response.Receipts.class,
-                    receipts -> receipts.runs().stream().anyMatch(run -> run.firstSequence() + run.entryCount() > 1)
-                            ? receipts
-                            : null);
-        }
-        var _ = client.append(createEntry("before the copy"));
-        TestNetwork.waitUntil("the first entry is in the log", () -> !shard.entries.isEmpty());
-        shard.addEntries(firstProducer, createEntries("same"));
-        CompletableFuture<SavedEntry> second = client.append(createEntry("same"));
-
-        assertThat(second.get().getIndex()).as("index after the copy's entry").isEqualTo(2);
     }
 }

@@ -5,6 +5,7 @@ import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ProducerStream;
@@ -40,6 +42,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(600)
 final class ClientCommandsIT {
     private static final JsonMapper JSON = new JsonMapper();
+    private static final Path PIPE = Path.of("-");
 
     private final List<Process> processes = new ArrayList<>();
     private Path directory;
@@ -65,25 +68,53 @@ final class ClientCommandsIT {
         return Files.writeString(Files.createTempFile(directory, "input", ".txt"), text);
     }
 
-    private Auditlog.Result append(Path input) throws Exception {
-        return Auditlog.run("append", "--client", clientFile, "--key", "k", "--receipts", receiptsFile, input);
+    private Auditlog.Result append(Path input, String... options) throws Exception {
+        return Auditlog.run(createArguments(receiptsFile, input, options));
     }
 
-    private Process startAppend(Path receipts, Object input, int timeoutSeconds) throws IOException {
-        processes.add(Auditlog.createProcess(
-                        "append",
-                        "--client",
-                        clientFile,
-                        "--key",
-                        "k",
-                        "--receipts",
-                        receipts,
-                        "--timeout",
-                        timeoutSeconds,
-                        input)
+    private Auditlog.Result resumeAppend(Path input) throws Exception {
+        return append(input, "--resume");
+    }
+
+    private Object[] createArguments(Path receipts, Object input, String... options) {
+        return Stream.concat(
+                        Stream.of("append", "--client", clientFile, "--key", "k", "--receipts", receipts, input),
+                        Stream.of(options))
+                .toArray();
+    }
+
+    private Process startAppend(Path receipts, Object input, int timeoutSeconds, String... options) throws IOException {
+        Object[] arguments = Stream.concat(
+                        Stream.of(createArguments(receipts, input, options)), Stream.of("--timeout", timeoutSeconds))
+                .toArray();
+        processes.add(Auditlog.createProcess(arguments)
                 .redirectInput(ProcessBuilder.Redirect.PIPE)
                 .start());
         return processes.getLast();
+    }
+
+    /** Pipes {@code text} into an append, and returns the process once it has ended. */
+    private Process pipeInput(Path receipts, String text, String... options) throws Exception {
+        Process process = startAppend(receipts, "-", 120, options);
+        try (OutputStream input = process.getOutputStream()) {
+            input.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        process.waitFor();
+        return process;
+    }
+
+    /** Kills an append with receipts on a pipe once it has printed one for each of {@code lines}. */
+    private void interruptPipedAppend(List<String> lines, String... options) throws Exception {
+        Process interrupted = startAppend(PIPE, "-", 120, options);
+        writeLines(interrupted, lines);
+        assertThat(interrupted.inputReader().lines().limit(lines.size())).hasSize(lines.size());
+        interrupted.destroyForcibly().waitFor();
+    }
+
+    private List<String> appendThroughPipes(String text, String... options) throws Exception {
+        Process process = pipeInput(PIPE, text, options);
+        assertThat(process.exitValue()).isZero();
+        return process.inputReader().lines().toList();
     }
 
     private static void writeLines(Process process, List<String> lines) throws IOException {
@@ -126,11 +157,14 @@ final class ClientCommandsIT {
     }
 
     @Test
-    void linesComeBackAndRepeatedInputIsAppendedAgain() throws Exception {
+    void linesComeBackAndRepeatedInputIsAppendedAgainOnlyAsANewAppend() throws Exception {
         String longest = "x".repeat(Limits.MAX_ENTRY_BYTES);
         Path input = writeInput("\uFEFFa\r\n\n" + longest + "\nä");
         assertThat(append(input).expectExitCode(0).errors()).contains("saved 3 entries", "skipped 1 empty");
-        append(input).expectExitCode(0);
+        assertThat(append(input).expectExitCode(2).errors()).contains("--resume", "--new");
+        resumeAppend(input).expectExitCode(0);
+        assertThat(directory.resolve("receipts.jsonl.resume")).content().contains("\"sealing_session\": \"\"");
+        append(input, "--new").expectExitCode(0);
 
         List<String> log = readLog();
         assertThat(log).containsExactly("a", longest, "ä", "a", longest, "ä");
@@ -234,15 +268,14 @@ final class ClientCommandsIT {
         try (FileChannel channel = FileChannel.open(receiptsFile, StandardOpenOption.WRITE)) {
             channel.truncate(channel.size() / 2);
         }
-        assertThat(append(writeInput(lines.getFirst() + "\nother\n"))
+        assertThat(resumeAppend(writeInput(lines.getFirst() + "\nother\n"))
                         .expectExitCode(2)
                         .errors())
                 .contains("differs from line 2");
 
-        append(writeInput(String.join("\n", lines))).expectExitCode(0);
+        resumeAppend(writeInput(String.join("\n", lines))).expectExitCode(0);
         assertThat(readLog()).isEqualTo(lines);
         assertReceipts(receiptsFile, lines, lines);
-        assertThat(directory.resolve("receipts.jsonl.resume")).doesNotExist();
     }
 
     @Test
@@ -267,29 +300,40 @@ final class ClientCommandsIT {
                 "two\nthree\nfour\n",
                 "differs from line 1",
                 "new\n".repeat(5000) + "a\nb\nc\nfour\n",
-                "line 5004 repeats",
+                "differs from line 1",
                 "",
-                "empty");
+                "ends after 0");
         for (Map.Entry<String, String> expected : expectedErrors.entrySet()) {
-            assertThat(append(writeInput(expected.getKey())).expectExitCode(2).errors())
+            assertThat(resumeAppend(writeInput(expected.getKey()))
+                            .expectExitCode(2)
+                            .errors())
                     .contains(expected.getValue());
         }
-        Process piped = startAppend(receiptsFile, "/dev/stdin", 120);
+        Process piped = startAppend(receiptsFile, "/dev/stdin", 120, "--resume");
         writeLines(piped, List.of("edited", "two", "three", "four"));
         piped.getOutputStream().close();
         assertThat(piped.waitFor()).isEqualTo(2);
         Path input = writeInput("one\ntwo\nthree\nfour\nfive\n");
         Path otherClient = cluster.getDirectory().getMember(1).getClientFile();
-        assertThat(Auditlog.run("append", "--client", otherClient, "--key", "k", "--receipts", receiptsFile, input)
+        assertThat(Auditlog.run(
+                                "append",
+                                "--resume",
+                                "--client",
+                                otherClient,
+                                "--key",
+                                "k",
+                                "--receipts",
+                                receiptsFile,
+                                input)
                         .expectExitCode(2)
                         .errors())
                 .containsPattern("credential of producer 0\\.0\\.[0-9]+;");
         Path tagFile = clientFile.resolveSibling("sealing/tag.secret");
         String tagSecret = Files.readString(tagFile);
         Files.writeString(tagFile, Files.readString(otherClient.resolveSibling("sealing/tag.secret")));
-        assertThat(append(input).expectExitCode(2).errors()).contains("another tag.secret");
+        assertThat(resumeAppend(input).expectExitCode(2).errors()).contains("tag.secret");
         Files.writeString(tagFile, tagSecret);
-        append(input).expectExitCode(0);
+        resumeAppend(input).expectExitCode(0);
 
         List<String> log = readLog();
         assertThat(log).containsExactly("one", "two", "three", "four", "five");
@@ -297,71 +341,62 @@ final class ClientCommandsIT {
     }
 
     @Test
-    void appendWithReceiptsOnAPipeContinuesWithoutDuplicates() throws Exception {
-        Process interrupted = startAppend(Path.of("-"), "-", 120);
+    void appendWithReceiptsOnAPipeContinuesOnlyWithResume() throws Exception {
+        Process interrupted = startAppend(PIPE, "-", 120);
         writeLines(interrupted, List.of("a", "b"));
         assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
-        // A running append is no interrupted one, and neither is one with other lines.
-        appendThroughPipes("a", "b");
+        // A running append is no interrupted one.
+        appendThroughPipes("a\nb\n");
         interrupted.destroyForcibly().waitFor();
-        appendThroughPipes("a", "other");
+        assertThat(Auditlog.run(createArguments(PIPE, writeInput("a\nb\n")))
+                        .expectExitCode(2)
+                        .errors())
+                .contains("--resume", "--new");
+        assertThat(pipeInput(PIPE, "a\nother\n", "--resume").exitValue()).isEqualTo(2);
 
-        Files.write(receiptsFile, appendThroughPipes("a", "b", "c"));
-        appendThroughPipes("a", "b");
+        Files.write(receiptsFile, appendThroughPipes("a\nb\nc\n", "--resume"));
+        appendThroughPipes("a\nb\n");
 
         List<String> log = readLog();
-        assertThat(log).containsExactly("a", "b", "a", "b", "a", "other", "c", "a", "b");
+        assertThat(log).containsExactly("a", "b", "a", "b", "c", "a", "b");
         assertReceipts(receiptsFile, List.of("a", "b", "c"), log);
     }
 
     @Test
-    void pipeThatDiffersLateIsANewAppendAndKeepsTheInterruptedOne() throws Exception {
-        // Longer than a pipe's buffer, so that the next line arrives after the append has started.
-        String header = "h".repeat(200_000);
-        Process interrupted = startAppend(Path.of("-"), "-", 120);
-        writeLines(interrupted, List.of(header, "monday"));
-        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
-        interrupted.destroyForcibly().waitFor();
+    void idSelectsAnAppendAlsoAfterItHasCompleted() throws Exception {
+        interruptPipedAppend(List.of("header", "monday"), "--id=monday");
+        appendThroughPipes("header\ntuesday\n", "--id=tuesday");
+        assertThat(appendThroughPipes("header\nmonday\n", "--id=monday", "--resume"))
+                .hasSize(2);
 
-        appendThroughPipes(header, "tuesday");
-        appendThroughPipes(header, "monday");
+        Auditlog.run(createArguments(PIPE, writeInput("header\nmonday\n"), "--id=monday"))
+                .expectExitCode(2);
+        assertThat(appendThroughPipes("header\nmonday\nlate\n", "--id=monday", "--resume"))
+                .hasSize(1);
+        appendThroughPipes("header\n", "--id=monday", "--new");
 
-        assertThat(readLog()).containsExactly(header, "monday", header, "tuesday");
-    }
-
-    private List<String> appendThroughPipes(String... lines) throws Exception {
-        Process process = startAppend(Path.of("-"), "-", 120);
-        writeLines(process, List.of(lines));
-        process.getOutputStream().close();
-        List<String> receipts = process.inputReader().lines().toList();
-        assertThat(process.waitFor()).isZero();
-        return receipts;
+        assertThat(readLog()).containsExactly("header", "monday", "header", "tuesday", "late", "header");
     }
 
     @Test
-    void aPipeStopsAtALateRepetitionOfTheAppendThatItReplaces() throws Exception {
+    void newAppendMayEqualAnInterruptedOneWhichStaysResumable() throws Exception {
         Process interrupted = startAppend(receiptsFile, "-", 120);
         writeLines(interrupted, List.of("one", "two"));
         waitForReceipts(2);
         interrupted.destroyForcibly().waitFor();
+        Path input = writeInput("one\ntwo\n");
+        assertThat(append(input).expectExitCode(2).errors()).contains("an interrupted append");
 
-        // A run that abandons the append and then times out must not make its retry forget it.
+        // The retry of a new append that timed out continues that one.
         List<NodeId> paused = cluster.selectNodes(_ -> true);
         cluster.pause(paused);
-        assertThat(startAppend(receiptsFile, writeInput("a\n"), 1).waitFor()).isEqualTo(3);
+        assertThat(startAppend(receiptsFile, input, 1, "--new").waitFor()).isEqualTo(3);
         cluster.resume(paused);
+        resumeAppend(input).expectExitCode(0);
+        Auditlog.run(createArguments(Path.of(receiptsFile + ".~1~"), writeInput("one\ntwo\nthree\n"), "--resume"))
+                .expectExitCode(0);
 
-        Process edited = startAppend(receiptsFile, "-", 120);
-        writeLines(edited, List.of("a", "b", "c"));
-        waitForReceipts(3);
-        writeLines(edited, List.of("two"));
-        edited.getOutputStream().close();
-
-        assertThat(edited.waitFor()).isEqualTo(2);
-        assertThat(append(writeInput("a\nb\nc\ntwo\n")).expectExitCode(2).errors())
-                .contains("line 4 repeats");
-        append(writeInput("a\nb\nc\nd\n")).expectExitCode(0);
-        assertThat(readLog()).containsExactly("one", "two", "a", "b", "c", "d");
+        assertThat(readLog()).containsExactly("one", "two", "one", "two", "three");
     }
 
     @Test
@@ -376,7 +411,7 @@ final class ClientCommandsIT {
                         .waitFor())
                 .isZero();
 
-        append(writeInput("a\nb\nc\n")).expectExitCode(0);
+        resumeAppend(writeInput("a\nb\nc\n")).expectExitCode(0);
         List<String> log = readLog();
         assertThat(log).containsExactly("a", "other", "b", "c");
         assertReceipts(receiptsFile, List.of("a", "b", "c"), log);
@@ -421,14 +456,12 @@ final class ClientCommandsIT {
     }
 
     private Object[] createPlaintextArguments(Path receipts, Object input) {
-        return new Object[] {
-            "append", "--plaintext", "--client", clientFile, "--key", "k", "--receipts", receipts, input
-        };
+        return createArguments(receipts, input, "--plaintext", "--resume");
     }
 
     /** Leaves an append that has submitted the lines a and b, and has a receipt only for a. */
     private void interruptPlaintextAppend() throws Exception {
-        Process process = Auditlog.createProcess(createPlaintextArguments(receiptsFile, "-"))
+        Process process = Auditlog.createProcess(createArguments(receiptsFile, "-", "--plaintext"))
                 .redirectInput(ProcessBuilder.Redirect.PIPE)
                 .start();
         processes.add(process);
@@ -447,7 +480,7 @@ final class ClientCommandsIT {
 
         try (AuditLogClient client = PlaintextClients.openClient(clientFile)) {
             int nextStream = client.lockFreeStream().getId().stream();
-            append(writeInput("a\nb\n")).expectExitCode(0);
+            resumeAppend(writeInput("a\nb\n")).expectExitCode(0);
             assertThat(client.lockFreeStream().getId().stream()).isEqualTo(Math.floorMod(nextStream - 1, 120));
         }
         assertThat(readLog()).containsExactly("a", "b");
@@ -477,7 +510,7 @@ final class ClientCommandsIT {
         assertThat(shard.get("nodes").get(3).get("state").asString()).isEqualTo("down");
 
         cluster.start(stopped);
-        append(writeInput("a\nb\n")).expectExitCode(0);
+        resumeAppend(writeInput("a\nb\n")).expectExitCode(0);
         assertThat(readLog()).containsExactly("a", "b");
     }
 
@@ -544,7 +577,7 @@ final class ClientCommandsIT {
         // Without receipts, the next run must seal each submitted line in its original session.
         Files.writeString(receiptsFile, "");
         replaceSealingKey(keys, "third");
-        append(writeInput("a\nb\nc\n")).expectExitCode(0);
+        resumeAppend(writeInput("a\nb\nc\n")).expectExitCode(0);
 
         assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
     }
@@ -573,8 +606,8 @@ final class ClientCommandsIT {
         Files.writeString(markerFile, marker.replace(first, first + ",1:" + second + ";1;" + first));
         Path input = writeInput("a\nb\nc\n");
 
-        assertThat(append(input).expectExitCode(3).errors()).contains("has just saved entries of an earlier run");
-        append(input).expectExitCode(0);
+        assertThat(resumeAppend(input).expectExitCode(3).errors()).contains("has just saved entries of an earlier run");
+        resumeAppend(input).expectExitCode(0);
 
         assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
     }
@@ -590,7 +623,7 @@ final class ClientCommandsIT {
         Files.writeString(receiptsFile, "");
         replaceSealingKey(cluster.getDirectory().getMember(0).getSealingDirectory(), "second");
 
-        append(writeInput("a\nb\nc\n")).expectExitCode(0);
+        resumeAppend(writeInput("a\nb\nc\n")).expectExitCode(0);
 
         assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
     }
@@ -608,7 +641,7 @@ final class ClientCommandsIT {
                 .isZero();
         replaceSealingKey(cluster.getDirectory().getMember(0).getSealingDirectory(), "second");
 
-        append(writeInput("a\nb\n")).expectExitCode(0);
+        resumeAppend(writeInput("a\nb\n")).expectExitCode(0);
 
         assertThat(readLog()).hasSize(3).endsWith("b");
     }
@@ -631,31 +664,24 @@ final class ClientCommandsIT {
     @Test
     void appendThatWasInterruptedTwicePrintsEveryReceiptAgain() throws Exception {
         List<String> lines = List.of("a", "b", "c");
-        for (int lineCount = 1; lineCount < lines.size(); lineCount++) {
-            Process interrupted = startAppend(Path.of("-"), "-", 120);
-            writeLines(interrupted, lines.subList(0, lineCount));
-            assertThat(interrupted.inputReader().lines().limit(lineCount)).hasSize(lineCount);
-            interrupted.destroyForcibly().waitFor();
-        }
+        interruptPipedAppend(lines.subList(0, 1));
+        interruptPipedAppend(lines.subList(0, 2), "--resume");
 
-        Files.write(receiptsFile, appendThroughPipes("a", "b", "c"));
+        Files.write(receiptsFile, appendThroughPipes("a\nb\nc\n", "--resume"));
 
         assertThat(readLog()).isEqualTo(lines);
         assertReceipts(receiptsFile, lines, lines);
     }
 
     @Test
-    void rerunIsNoNewAppendWhileAnUnconfirmedInputHoldsItsState() throws Exception {
-        Process interrupted = startAppend(Path.of("-"), "-", 120);
-        writeLines(interrupted, List.of("header", "a"));
-        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
-        interrupted.destroyForcibly().waitFor();
-        Process other = startAppend(Path.of("-"), "-", 120);
+    void runningAppendCannotBeResumed() throws Exception {
+        interruptPipedAppend(List.of("header", "a"));
+        Process other = startAppend(PIPE, "-", 120, "--resume");
         writeLines(other, List.of("header"));
         assertThat(other.inputReader().lines().limit(1)).hasSize(1);
 
-        assertThat(startAppend(Path.of("-"), writeInput("header\na\n"), 120).waitFor())
-                .isEqualTo(3);
+        assertThat(startAppend(PIPE, writeInput("header\na\n"), 120, "--resume").waitFor())
+                .isEqualTo(2);
 
         assertThat(readLog()).containsExactly("header", "a");
     }
@@ -692,75 +718,75 @@ final class ClientCommandsIT {
         process.toHandle().destroy();
         assertThat(process.waitFor()).isNotZero();
 
-        append(writeInput("first\nlast\n")).expectExitCode(0);
+        resumeAppend(writeInput("first\nlast\n")).expectExitCode(0);
 
         assertThat(readLog()).containsExactly("first", "last");
     }
 
     @Test
     void inputThatEndsEarlyKeepsTheResumeFilesOfAPipe() throws Exception {
-        Process interrupted = startAppend(Path.of("-"), "-", 120);
-        writeLines(interrupted, List.of("one", "two"));
-        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
-        interrupted.destroyForcibly().waitFor();
+        interruptPipedAppend(List.of("one", "two"));
         for (String prefix : List.of("one\n", "one\ntw")) {
-            Process process = startAppend(Path.of("-"), "-", 120);
-            process.getOutputStream().write(prefix.getBytes(StandardCharsets.UTF_8));
-            process.getOutputStream().close();
-            assertThat(process.waitFor()).isEqualTo(2);
+            assertThat(pipeInput(PIPE, prefix, "--resume").exitValue()).isEqualTo(2);
         }
 
-        appendThroughPipes("one", "two", "three");
+        appendThroughPipes("one\ntwo\nthree\n", "--resume");
 
         assertThat(readLog()).containsExactly("one", "two", "three");
     }
 
     @Test
-    void inputThatDiffersInAnUnterminatedLineIsNew() throws Exception {
-        Process interrupted = startAppend(Path.of("-"), "-", 120);
-        writeLines(interrupted, List.of("header", "a1"));
-        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
-        interrupted.destroyForcibly().waitFor();
+    void producerThatDiesLeavesNoFragmentAndNoDuplicate() throws Exception {
+        Process cut = pipeInput(receiptsFile, "one\ntw");
+        assertThat(cut.exitValue()).isEqualTo(2);
+        assertThat(cut.errorReader().readLine()).contains("line 2", "not saved");
+        // A death at a line boundary looks like a complete input.
+        assertThat(pipeInput(receiptsFile, "one\ntwo\n", "--resume").exitValue())
+                .isZero();
+        assertThat(pipeInput(receiptsFile, "one\ntwo\nthree\n", "--resume").exitValue())
+                .isZero();
+        appendThroughPipes("whole", "--format=whole");
 
-        Process process = startAppend(Path.of("-"), "-", 120);
-        process.getOutputStream().write("header\nb1".getBytes(StandardCharsets.UTF_8));
-        process.getOutputStream().close();
-
-        assertThat(process.waitFor()).isZero();
-        assertThat(readLog()).containsExactly("header", "a1", "header", "b1");
+        List<String> log = readLog();
+        assertThat(log).containsExactly("one", "two", "three", "whole");
+        assertReceipts(receiptsFile, log.subList(0, 3), log);
     }
 
     @Test
     void summaryPrecedesTheDeletionOfTheMarker() throws Exception {
         Path errorFile = directory.resolve("errors.txt");
-        Process process = Auditlog.createProcess(
-                        "append", "--client", clientFile, "--key", "k", "--receipts", receiptsFile, "-")
-                .redirectInput(ProcessBuilder.Redirect.PIPE)
-                .redirectError(errorFile.toFile())
-                .start();
-        processes.add(process);
-        writeLines(process, List.of("a"));
-        waitForReceipts(1);
-        process.getOutputStream().close();
-        while (process.isAlive() && Files.exists(directory.resolve("receipts.jsonl.resume"))) {
-            Thread.onSpinWait();
-        }
-        process.destroyForcibly().waitFor();
+        finishAppendWithoutAnId(errorFile).destroyForcibly().waitFor();
 
         assertThat(errorFile).content().contains("saved 1 entries");
     }
 
     @Test
     void signalAfterTheLastStepLeavesExitCodeZero() throws Exception {
-        Process process = startAppend(receiptsFile, "-", 120);
-        writeLines(process, List.of("a"));
-        waitForReceipts(1);
-        process.getOutputStream().close();
-        while (process.isAlive() && Files.exists(directory.resolve("receipts.jsonl.resume"))) {
-            Thread.onSpinWait();
-        }
+        Process process = finishAppendWithoutAnId(directory.resolve("errors.txt"));
         process.toHandle().destroy();
 
         assertThat(process.waitFor()).isZero();
+    }
+
+    /** Returns as soon as an append with receipts on a pipe has deleted its marker. */
+    private Process finishAppendWithoutAnId(Path errorFile) throws Exception {
+        Process process = Auditlog.createProcess(createArguments(PIPE, "-"))
+                .redirectInput(ProcessBuilder.Redirect.PIPE)
+                .redirectError(errorFile.toFile())
+                .start();
+        processes.add(process);
+        writeLines(process, List.of("a"));
+        assertThat(process.inputReader().readLine()).isNotNull();
+        Path marker;
+        try (Stream<Path> files = Files.walk(clientFile.resolveSibling("client-state"))) {
+            marker = files.filter(file -> file.toString().endsWith(".resume"))
+                    .findAny()
+                    .orElseThrow();
+        }
+        process.getOutputStream().close();
+        while (process.isAlive() && Files.exists(marker)) {
+            Thread.onSpinWait();
+        }
+        return process;
     }
 }

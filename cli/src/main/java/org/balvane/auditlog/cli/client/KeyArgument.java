@@ -5,10 +5,10 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 
 /** The value of {@code --key}. */
-final class KeyArgument {
+public final class KeyArgument {
     private KeyArgument() {}
 
-    static Bytes parseKey(String argument) {
+    public static Bytes parseKey(String argument) {
         // The JVM replaces each undecodable byte of an argument, so different keys would become one.
         if (argument.contains("\ufffd")) {
             throw new FormatException("--key is not valid UTF-8, or the system lacks the locale C.UTF-8");

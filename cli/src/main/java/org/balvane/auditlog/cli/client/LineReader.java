@@ -10,7 +10,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a named input, and fails at the first that is too large or malformed. */
-final class LineReader {
+public final class LineReader {
     private final RecordReader records;
     private final String name;
     private final RecordFormat format;
@@ -18,24 +18,18 @@ final class LineReader {
     private long carriageReturnLineCount;
 
     /** {@code name} names the input in error messages. */
-    LineReader(InputStream input, String name) {
+    public LineReader(InputStream input, String name) {
         this(input, name, RecordFormat.LINES);
     }
 
-    LineReader(InputStream input, String name, RecordFormat format) {
+    public LineReader(InputStream input, String name, RecordFormat format) {
         this.records = new RecordReader(input, format);
         this.name = name;
         this.format = format;
     }
 
-    /** Returns a reader of {@code input} with this one's name and format. */
-    LineReader withInput(InputStream input) {
-        return new LineReader(input, name, format);
-    }
-
     /** Returns the next non-empty record, or null at the end. A {@link FormatException} names the line and the cause. */
-    @Nullable
-    Bytes readLine() throws IOException {
+    public @Nullable Bytes readLine() throws IOException {
         try {
             InputRecord record = records.readNext();
             if (record == null) {
@@ -52,26 +46,26 @@ final class LineReader {
     }
 
     /** Returns the line, from 1, on which the record that was read last starts. */
-    long getLineNumber() {
+    public long getLineNumber() {
         return last == null ? 0 : last.line();
     }
 
     /** Returns how many lines hold a carriage return that does not end them. */
-    long getCarriageReturnLineCount() {
+    public long getCarriageReturnLineCount() {
         return carriageReturnLineCount;
     }
 
-    long getEmptyLineCount() {
+    public long getEmptyLineCount() {
         return records.getEmptyLineCount();
     }
 
     /** Returns the stream offset after the record that was read last. */
-    long getPosition() {
+    public long getPosition() {
         return records.getOffset();
     }
 
     /** Returns whether the record that was read last ended in a newline. */
-    boolean isTerminated() {
+    public boolean isTerminated() {
         return last != null && last.offset() + last.length() < getPosition();
     }
 

@@ -87,11 +87,6 @@ public final class SealingSession {
         return SpooledSeal.encodeEntry(sealed, authorId, SealedData.deriveTransferKey(entryKey));
     }
 
-    /** Returns whether {@code data} starts with this session's header. */
-    public boolean hasSealed(Bytes data) {
-        return data.startsWith(sessionHeader);
-    }
-
     /** Returns the entry whose sealed {@code data} is a result of this session's {@link #seal}. */
     public Entry open(Bytes data) throws VerificationException {
         SealedData sealed = SealedData.parse(data);
@@ -105,14 +100,7 @@ public final class SealingSession {
 
     /** Returns whether both sessions have the same recipients and author. One of an earlier release has no author. */
     boolean isSealedLike(SealingSession other) {
-        return hasSameRecipients(other) && hasSameAuthor(other);
-    }
-
-    public boolean hasSameRecipients(SealingSession other) {
-        return SealedData.listRecipientIds(sessionHeader).equals(SealedData.listRecipientIds(other.sessionHeader));
-    }
-
-    public boolean hasSameAuthor(SealingSession other) {
-        return authorId.equals(other.authorId);
+        return authorId.equals(other.authorId)
+                && SealedData.listRecipientIds(sessionHeader).equals(SealedData.listRecipientIds(other.sessionHeader));
     }
 }

@@ -44,6 +44,7 @@ import tools.jackson.databind.JsonNode;
 @Timeout(600)
 final class UpgradeIT {
     private static final Path ROOT = Path.of(System.getProperty("auditlog.root"));
+    private static final List<String> SEAL_VERSION_1_FIXTURES = List.of("3c921f4.tar.gz", "95175ef4.tar.gz");
     private static final int MEMBER_COUNT = 4;
     private static final int SHARD_COUNT = 2;
     private static final int GATEWAY_MEMBER = 2;
@@ -82,7 +83,7 @@ final class UpgradeIT {
                 FileLock _ = lock.lock();
                 LocalCluster _ = cluster) {
             startNodes(cluster.getNodes());
-            checkStoredEntries();
+            checkStoredEntries(SEAL_VERSION_1_FIXTURES.contains(String.valueOf(fixture.getFileName())));
             continueAppends();
             activateNewestVersion();
             continueGateway();
@@ -99,10 +100,11 @@ final class UpgradeIT {
         auditWithReceipts(getMember(1).path());
     }
 
-    private void checkStoredEntries() throws Exception {
+    private void checkStoredEntries(boolean hasSealVersion1) throws Exception {
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            String printed = Files.readString(directory.resolve("expected/shard-" + shard + ".jsonl"));
             List<JsonNode> expected =
-                    parseLines(Files.readString(directory.resolve("expected/shard-" + shard + ".jsonl")));
+                    parseLines(hasSealVersion1 ? printed.replace("\"opened\"", "\"author_unverified\"") : printed);
             for (int member = 0; member < MEMBER_COUNT; member++) {
                 List<JsonNode> actual = parseLines(Auditlog.runSuccessfully(
                         "read", "--client", getMember(0).getClientFile(), "--shard", shard, "--node", member));
@@ -279,6 +281,7 @@ final class UpgradeIT {
     private Auditlog.Result appendLines(int member, String key, Path receipts, List<String> lines) throws Exception {
         return Auditlog.run(
                 "append",
+                "--resume",
                 "--client",
                 getMember(member).getClientFile(),
                 "--key",

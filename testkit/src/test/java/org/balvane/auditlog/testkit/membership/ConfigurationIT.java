@@ -133,10 +133,11 @@ final class ConfigurationIT {
         CertificateAuthority.read(getHome(2).resolve("authority.pem"))
                 .issueClient(0)
                 .write(directory.resolve("reissued.pem"));
-        runSuccessfully("append", "--client", reissued, "--key", "k", "--receipts", getReceipts(), input);
+        runSuccessfully("append", "--new", "--client", reissued, "--key", "k", "--receipts", getReceipts(), input);
         runSuccessfully("read", "--client", reissued, "--shard", 0);
         assertThat(Auditlog.run(
                                 "append",
+                                "--new",
                                 "--client",
                                 getClient(1),
                                 "--key",

@@ -118,7 +118,7 @@ final class FrontEnds {
         }
     }
 
-    /** Appends one file after another, and repeats an interrupted command with the same input and receipts file. */
+    /** Appends one file after another, and resumes an interrupted command with the same input and receipts file. */
     void runAppendCommands() throws IOException, InterruptedException {
         Path directory = Files.createDirectories(outputDirectory.resolve("append"));
         for (int batch = 0; ; batch++) {
@@ -130,12 +130,14 @@ final class FrontEnds {
             List<Event.Sent> sends =
                     lines.stream().map(line -> recordSend("command", line)).toList();
             Path inputFile = Files.write(directory.resolve(batch + ".txt"), lines);
-            for (long attempt = 1; !isFinished(receiptsFile); attempt++) {
+            boolean isFinished = false;
+            for (long attempt = 1; !isFinished; attempt++) {
                 Process command = Programs.startProgram(
                         outputDirectory.resolve("append.log"),
                         COMMAND,
                         "append",
                         "--plaintext",
+                        "--resume",
                         "--client",
                         memberDirectory.resolve("client.toml"),
                         "--key",
@@ -145,7 +147,7 @@ final class FrontEnds {
                         inputFile);
                 command.waitFor(Duration.ofMillis(
                         ThreadLocalRandom.current().nextLong(attempt * attempt * MAX_COMMAND_LIFETIME_MILLIS)));
-                command.destroyForcibly().waitFor();
+                isFinished = command.destroyForcibly().waitFor() == 0;
                 Thread.sleep(Duration.ofSeconds(1));
             }
             List<String> receipts = Files.readAllLines(receiptsFile);
@@ -153,12 +155,6 @@ final class FrontEnds {
                 recordReceipt(sends.get(index), receipts.get(index));
             }
         }
-    }
-
-    private static boolean isFinished(Path receiptsFile) throws IOException {
-        return Files.exists(receiptsFile)
-                && !Files.exists(Path.of(receiptsFile + ".resume"))
-                && Files.readAllLines(receiptsFile).size() >= LINES_PER_COMMAND;
     }
 
     private boolean tryPost(HttpClient http, HttpRequest request, Event.Sent sent) throws InterruptedException {

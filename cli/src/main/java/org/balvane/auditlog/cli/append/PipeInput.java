@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.client;
+package org.balvane.auditlog.cli.append;
 
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -12,7 +12,7 @@ import org.balvane.auditlog.cli.Termination;
 final class PipeInput extends FilterInputStream {
     private static final long SIGNAL_WAIT_MILLIS = 200;
 
-    /** A fragment in the log is permanent, and an input without a final newline is rare. */
+    /** The end of a whole input has no other check, and a fragment in the log is permanent. */
     private static final long UNTERMINATED_SIGNAL_WAIT_MILLIS = 1_000;
 
     private boolean isInsideLine;

@@ -1,10 +1,11 @@
-package org.balvane.auditlog.cli.client;
+package org.balvane.auditlog.cli.append;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.balvane.auditlog.cli.client.LineReader;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;

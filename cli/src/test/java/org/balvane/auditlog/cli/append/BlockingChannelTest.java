@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.client;
+package org.balvane.auditlog.cli.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.client;
+package org.balvane.auditlog.cli.append;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,13 +17,12 @@ import org.balvane.auditlog.format.json.AtomicFiles;
  */
 final class InputJournal implements Closeable {
     /** No record has this digest. A power loss can leave it after the last synced one. */
-    static final long NO_DIGEST = 0;
+    private static final long NO_DIGEST = 0;
 
     /** The file starts with the digest of the stored key, which changes with the tag secret. */
     private static final int HEADER_DIGEST_COUNT = 1;
 
     private static final int READ_BUFFER_BYTES = 64 * 1024;
-    private static final int COPY_DIGEST_COUNT = 1 << 20;
 
     private final FileChannel channel;
     private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES).limit(0);
@@ -43,8 +42,8 @@ final class InputJournal implements Closeable {
     }
 
     /** Replaces {@code file} with an empty journal. It is private, because a digest confirms a guess of its record. */
-    static InputJournal create(Path file, Bytes storedKey) throws IOException {
-        AtomicFiles.writePrivate(file, "");
+    static InputJournal create(Path file, Path template, Bytes storedKey) throws IOException {
+        AtomicFiles.writePrivate(file, "", template);
         InputJournal journal = open(file);
         journal.appendDigests(new long[] {computeDigest(storedKey, Bytes.EMPTY)});
         return journal;
@@ -60,12 +59,12 @@ final class InputJournal implements Closeable {
                 | 1;
     }
 
-    synchronized long getRecordCount() {
+    long getRecordCount() {
         return recordCount;
     }
 
     /** {@code ordinal} is less than {@link #getRecordCount}. */
-    synchronized long readDigest(long ordinal) throws IOException {
+    long readDigest(long ordinal) throws IOException {
         long offset = getOffset(ordinal);
         if (offset < readBufferOffset || offset + Long.BYTES > readBufferOffset + readBuffer.limit()) {
             readBufferOffset = offset - offset % READ_BUFFER_BYTES;
@@ -77,7 +76,7 @@ final class InputJournal implements Closeable {
     }
 
     /** Appends and syncs {@code digests}. */
-    synchronized void appendDigests(long[] digests) throws IOException {
+    void appendDigests(long[] digests) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(digests.length * Long.BYTES);
         buffer.asLongBuffer().put(digests);
         while (buffer.hasRemaining()) {
@@ -86,17 +85,6 @@ final class InputJournal implements Closeable {
         channel.force(false);
         recordCount += digests.length;
         readBuffer.limit(0);
-    }
-
-    /** Appends and syncs the digests of {@code other}. */
-    void appendJournal(InputJournal other) throws IOException {
-        for (long ordinal = 0; ordinal < other.getRecordCount(); ) {
-            long[] digests = new long[(int) Math.min(other.getRecordCount() - ordinal, COPY_DIGEST_COUNT)];
-            for (int i = 0; i < digests.length; i++) {
-                digests[i] = other.readDigest(ordinal++);
-            }
-            appendDigests(digests);
-        }
     }
 
     @Override

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.client;
+package org.balvane.auditlog.cli.append;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

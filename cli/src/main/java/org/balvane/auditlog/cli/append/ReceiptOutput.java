@@ -1,0 +1,144 @@
+package org.balvane.auditlog.cli.append;
+
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.balvane.auditlog.cli.client.LineReader;
+import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.jspecify.annotations.Nullable;
+
+/** The receipts of one append, in input order. A regular file is locked, and identifies its append. */
+final class ReceiptOutput implements Closeable {
+    private static final int BUFFER_BYTES = 256 * 1024;
+
+    private final Path file;
+    private final Supplier<ConfigurationChain> configurations;
+    private final ReceiptJson json = new ReceiptJson();
+    private final boolean isRegular;
+    private FileChannel channel;
+    private @Nullable LineReader earlierLines;
+    private long validLength;
+
+    ReceiptOutput(Path file, Supplier<ConfigurationChain> configurations) throws IOException {
+        this.file = file;
+        this.configurations = configurations;
+        FileChannel inherited = InheritedOutput.openChannel(file);
+        this.isRegular =
+                inherited == null && (!Files.exists(file) || (Files.isRegularFile(file) && !file.startsWith("/proc")));
+        this.channel = inherited == null ? openChannel() : inherited;
+    }
+
+    /** Returns false for a pipe, device or inherited descriptor, which cannot be read again. */
+    boolean isRegular() {
+        return isRegular;
+    }
+
+    /** Returns the resume files of this regular file. They hold an earlier append only for {@link StartMode#RESUME}. */
+    ResumeFiles selectResumeFiles(StartMode mode, PrintWriter errors) throws IOException {
+        ResumeFiles files = new ResumeFiles(file);
+        if (mode == StartMode.RESUME) {
+            if (channel.size() > 0 && Files.notExists(files.getMarker())) {
+                throw ResumeState.createMismatch(files.getMarker() + " is missing, so its input cannot be compared");
+            }
+        } else if (channel.size() == 0 && !files.isUnfinished()) {
+            files.deleteAll();
+        } else if (mode == StartMode.NEW) {
+            errors.println("moved the earlier append in " + file + " to " + moveToBackup(files));
+        } else {
+            throw new FormatException(file + " belongs to " + (files.isUnfinished() ? "an interrupted" : "an earlier")
+                    + " append; nothing was appended. Give --resume to continue it with the same input, or --new or"
+                    + " another --receipts file for another append");
+        }
+        return files;
+    }
+
+    /** Returns the leaf of the next earlier receipt, or null at the end or at a torn line. A replay obtains the rest again. */
+    @Nullable
+    Leaf readEarlierLeaf() throws IOException {
+        if (earlierLines == null) {
+            earlierLines = new LineReader(Channels.newInputStream(channel), file.toString());
+        }
+        try {
+            Bytes line = earlierLines.readLine();
+            if (line == null || !earlierLines.isTerminated()) {
+                return null;
+            }
+            Leaf leaf = json.parse(line, configurations.get()).leaf();
+            validLength = earlierLines.getPosition();
+            return leaf;
+        } catch (FormatException | VerificationException _) {
+            return null;
+        }
+    }
+
+    /** Continues the file after the last result of {@link #readEarlierLeaf}. */
+    void truncateUnread() throws IOException {
+        channel.truncate(validLength).position(validLength);
+    }
+
+    void write(List<SavedEntry> entries) throws IOException {
+        OutputStream output =
+                new BufferedOutputStream(Channels.newOutputStream(new BlockingChannel(channel)), BUFFER_BYTES);
+        for (SavedEntry entry : entries) {
+            json.write(entry.getReceipt(), configurations.get(), output);
+        }
+        output.flush();
+    }
+
+    void sync() throws IOException {
+        if (isRegular || Files.isRegularFile(file)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private FileChannel openChannel() throws IOException {
+        if (!isRegular) {
+            return FileChannel.open(file, StandardOpenOption.APPEND);
+        }
+        FileChannel opened =
+                FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        if (opened.tryLock() == null) {
+            opened.close();
+            throw new FormatException(file + ": another append is writing these receipts");
+        }
+        return opened;
+    }
+
+    /** The resume files move along, so that the earlier append can still be resumed under the name of the backup. */
+    private Path moveToBackup(ResumeFiles files) throws IOException {
+        Path target = file.toRealPath();
+        Path backup = Stream.iterate(1, number -> number + 1)
+                .map(number -> target.resolveSibling(target.getFileName() + ".~" + number + "~"))
+                .filter(Files::notExists)
+                .findFirst()
+                .orElseThrow();
+        files.moveTo(new ResumeFiles(backup));
+        Files.move(target, backup);
+        AtomicFiles.syncDirectory(target.resolveSibling("."));
+        channel.close();
+        channel = openChannel();
+        return backup;
+    }
+}

@@ -1,0 +1,65 @@
+package org.balvane.auditlog.cli.append;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.Json;
+
+/** The files of a {@link ResumeState}, which lie beside {@code base}: a receipts file or a {@link PipeState}. */
+record ResumeFiles(Path base) {
+    /** The others count only beside the marker, so it is moved and deleted first. Only earlier releases wrote the last two. */
+    private static final List<String> SUFFIXES =
+            List.of(".resume", ".resume-input", ".resume-numberings", ".resume-sample", ".resume-abandoned");
+
+    Path getMarker() {
+        return addSuffix(SUFFIXES.get(0));
+    }
+
+    Path getJournal() {
+        return addSuffix(SUFFIXES.get(1));
+    }
+
+    Path getLaterNumberings() {
+        return addSuffix(SUFFIXES.get(2));
+    }
+
+    /** Returns whether an append has submitted a record, and has not completed since. Release 0.2.0 kept no journal. */
+    boolean isUnfinished() throws IOException {
+        if (Files.notExists(getMarker()) || Files.notExists(getJournal())) {
+            return Files.exists(getMarker());
+        }
+        try (InputJournal journal = InputJournal.open(getJournal())) {
+            return journal.getRecordCount()
+                    > Json.read(getMarker(), ResumeState.Marker.class).receiptCount();
+        }
+    }
+
+    void moveTo(ResumeFiles target) throws IOException {
+        for (String suffix : SUFFIXES) {
+            if (Files.exists(addSuffix(suffix))) {
+                Files.move(addSuffix(suffix), target.addSuffix(suffix), StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        syncDirectory();
+    }
+
+    void deleteAll() throws IOException {
+        for (String suffix : SUFFIXES) {
+            if (Files.deleteIfExists(addSuffix(suffix))) {
+                syncDirectory();
+            }
+        }
+    }
+
+    /** A marker that returned after a power loss would give a new append the identity of an earlier one. */
+    private void syncDirectory() throws IOException {
+        AtomicFiles.syncDirectory(base.toAbsolutePath().resolveSibling("."));
+    }
+
+    private Path addSuffix(String suffix) {
+        return base.resolveSibling(base.getFileName() + suffix);
+    }
+}
