@@ -163,7 +163,7 @@ final class ClientCommandsIT {
         assertThat(append(input).expectExitCode(0).errors()).contains("saved 3 entries", "skipped 1 empty");
         assertThat(append(input).expectExitCode(2).errors()).contains("--resume", "--new");
         resumeAppend(input).expectExitCode(0);
-        assertThat(directory.resolve("receipts.jsonl.resume")).content().contains("\"sealing_session\": \"\"");
+        assertThat(directory.resolve("receipts.jsonl.resume")).content().contains("\"sealing_session\" : \"\"");
         append(input, "--new").expectExitCode(0);
 
         List<String> log = readLog();

@@ -91,12 +91,12 @@ final class ResumeState implements Closeable {
         if (journal == null && stored.lastLeafHash().isEmpty()) {
             throw createMismatch(files.getJournal() + " is missing, so its input cannot be compared");
         }
+        if (findProducer() != null && !stored.producer().getClientId().equals(client)) {
+            throw createMismatch("it used the credential of producer " + stored.producer());
+        }
         if (!stored.origin().equals(origin.toString())
                 || (journal == null ? sessions.isEmpty() != isPlaintext : !journal.hasStoredKey(storedKey))) {
             throw createMismatch("it used another cluster, --key, tag.secret or --plaintext");
-        }
-        if (findProducer() != null && !stored.producer().getClientId().equals(client)) {
-            throw createMismatch("it used the credential of producer " + stored.producer());
         }
         if (Files.exists(files.getLaterNumberings())) {
             laterStates.putAll(
