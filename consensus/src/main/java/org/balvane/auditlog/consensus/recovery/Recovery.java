@@ -49,6 +49,10 @@ public final class Recovery {
 
     private MemberSet answered = MemberSet.EMPTY;
     private MemberSet intactAnswered = MemberSet.EMPTY;
+
+    /** The peers whose answer had no checkpoint. Their disks may be blank, so they count only while no log is known. */
+    private MemberSet emptyAnswered = MemberSet.EMPTY;
+
     private long requestedMillis = Context.NEVER;
     private long quorumMillis = Long.MAX_VALUE;
     private long targetHeight;
@@ -131,6 +135,7 @@ public final class Recovery {
     public void onRequest(int sender, RecoveryRequest request) {
         Peers.Peer peer = peers.get(sender);
         peer.recordBootId(request.bootId());
+        discountEmptyDisks();
         if (peers.tryServe(sender, status.estimateReplyBytes())) {
             context.send(
                     sender,
@@ -159,6 +164,7 @@ public final class Recovery {
             return;
         }
         answered = answered.with(sender);
+        emptyAnswered = reply.checkpoint() == null ? emptyAnswered.with(sender) : emptyAnswered.without(sender);
         intactAnswered = reply.intact() ? intactAnswered.with(sender) : intactAnswered.without(sender);
     }
 
@@ -168,8 +174,10 @@ public final class Recovery {
         }
         long now = context.getTimeMillis();
         locks.advance();
+        discountEmptyDisks();
         if (quorumMillis == Long.MAX_VALUE) {
             if (getCountedPeers().size() + (votes.isIntact() ? 1 : 0) >= context.getQuorum()) {
+                votes.trustBlankDisk();
                 quorumMillis = now;
             } else if (now - requestedMillis >= timeouts.getRetransmissionMillis()) {
                 requestedMillis = now;
@@ -189,6 +197,14 @@ public final class Recovery {
                 locks.clear();
                 context.markRecovered();
             }
+        }
+    }
+
+    /** A directory that was initialized for a new cluster proves nothing once the shard has a log: its machine may have been rebuilt. */
+    private void discountEmptyDisks() {
+        if (head.getHeight() > 0 && quorumMillis == Long.MAX_VALUE) {
+            votes.distrustBlankDisk();
+            intactAnswered = intactAnswered.subtract(emptyAnswered);
         }
     }
 

@@ -14,6 +14,10 @@ public final class VoteJournal {
     private VoteState current;
     private VoteState durable;
     private boolean intact;
+
+    /** The disk claims that this node has never taken part. Nothing is written until recovery has checked that. */
+    private boolean blank;
+
     private boolean dirty;
     private boolean writing;
 
@@ -25,7 +29,8 @@ public final class VoteJournal {
         this.current = VoteState.decode(stored.voteState());
         this.durable = current;
         this.intact = stored.intact();
-        this.writable = intact;
+        this.blank = intact && stored.voteState().length() == 0;
+        this.writable = intact && !blank;
     }
 
     public VoteState get() {
@@ -64,6 +69,18 @@ public final class VoteJournal {
 
     public boolean isIntact() {
         return intact;
+    }
+
+    /** Treats a blank disk as lost, because the shard has a log, for which this node may have voted. */
+    public void distrustBlankDisk() {
+        intact &= !blank;
+        blank = false;
+    }
+
+    /** Accepts a blank disk as intact, because a quorum has no log. */
+    public void trustBlankDisk() {
+        writable |= blank && intact;
+        blank = false;
     }
 
     public boolean isSynced() {
