@@ -27,6 +27,7 @@ import org.balvane.auditlog.cli.membership.GenesisCommand;
 import org.balvane.auditlog.cli.membership.MemberCommand;
 import org.balvane.auditlog.cli.membership.RevocationCommand;
 import org.balvane.auditlog.cli.operations.CheckCommand;
+import org.balvane.auditlog.cli.operations.DataCommand;
 import org.balvane.auditlog.cli.operations.RenewCommand;
 import org.balvane.auditlog.cli.operations.SealingCommand;
 import org.balvane.auditlog.cli.operations.UpgradeCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.Command;
             HandoverCommand.class,
             UpgradeCommand.class,
             CheckCommand.class,
+            DataCommand.class,
             RenewCommand.class,
             SealingCommand.class,
             ArchiveCommand.class,

@@ -34,6 +34,7 @@ import org.balvane.auditlog.node.service.ReplicaAdapter;
 import org.balvane.auditlog.node.service.ReplicaHealth;
 import org.balvane.auditlog.node.service.ServiceHost;
 import org.balvane.auditlog.node.service.UpgradeConsentFile;
+import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
@@ -53,6 +54,7 @@ final class ReplicaSession implements AutoCloseable {
     private final Dispatcher dispatcher;
     private final EventLoopHost host;
     private final LogStore store;
+    private final CopyMarkerRenewer markerRenewer;
     private final Replica replica;
     private final ReplicaHealth health;
     private final ClientService service;
@@ -61,11 +63,17 @@ final class ReplicaSession implements AutoCloseable {
     private int leader = -1;
 
     /** Runs on the event loop. */
-    private ReplicaSession(NodeContext context, Dispatcher dispatcher, EventLoopHost host, LogStore store) {
+    private ReplicaSession(
+            NodeContext context,
+            Dispatcher dispatcher,
+            EventLoopHost host,
+            LogStore store,
+            CopyMarkerRenewer markerRenewer) {
         this.context = context;
         this.dispatcher = dispatcher;
         this.host = host;
         this.store = store;
+        this.markerRenewer = markerRenewer;
         NodeSettings settings = context.files().getSettings();
         consentFile = new UpgradeConsentFile(context.files().getDataDirectory());
         ReplicaConfig config = new ReplicaConfig(
@@ -116,11 +124,21 @@ final class ReplicaSession implements AutoCloseable {
                 new MessageFilter(context.endpoint().getConfigurations().getNewest(), dispatcher::getLeader),
                 context.files().getSettings().timerScale(),
                 onFailure);
+        CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
+        marker.checkOriginal();
         LogStore store = openStore(context, host);
+        CopyMarkerRenewer markerRenewer;
+        try {
+            markerRenewer = new CopyMarkerRenewer(marker);
+        } catch (IOException | FormatException e) {
+            store.close();
+            throw e;
+        }
         try {
             return CompletableFuture.supplyAsync(
                             () -> {
-                                ReplicaSession session = new ReplicaSession(context, dispatcher, host, store);
+                                ReplicaSession session =
+                                        new ReplicaSession(context, dispatcher, host, store, markerRenewer);
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
                                     session.replica.start();
@@ -131,6 +149,7 @@ final class ReplicaSession implements AutoCloseable {
                             context.threads().getEventLoop())
                     .join();
         } catch (CompletionException e) {
+            markerRenewer.close();
             store.close();
             LOG.error("Cannot create the replica", e.getCause());
             throw new IOException(
@@ -214,6 +233,7 @@ final class ReplicaSession implements AutoCloseable {
         // Waiting for the loop also waits for a call into the replica that began before the deactivation.
         context.threads().getEventLoop().submit(service::close).awaitUninterruptibly();
         history.close();
+        markerRenewer.close();
         try {
             store.close();
         } catch (IOException e) {

@@ -22,6 +22,15 @@ record DataLayout(Path directory) {
         return directory.resolve("votes");
     }
 
+    Path getCopyMarker() {
+        return directory.resolve("copy-marker");
+    }
+
+    /** Exists from the operator's statement that the directory was restored until the vote file records the loss. */
+    Path getRestoreRecord() {
+        return directory.resolve("restored");
+    }
+
     Path getSealRequestFile() {
         return directory.resolve("seal-request");
     }

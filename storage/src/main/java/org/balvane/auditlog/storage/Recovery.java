@@ -3,6 +3,7 @@ package org.balvane.auditlog.storage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -72,9 +73,11 @@ final class Recovery {
         if (synced.offset() > 0 && openSegments.ceilingKey(synced.startHeight()) == null) {
             reportLoss(layout.getOpenSegment(synced.startHeight()) + " is missing");
         }
+        lostData |= Files.exists(layout.getRestoreRecord());
         // A loss is recorded before its traces are removed, so that a crash during recovery cannot hide it.
         if (lostData) {
             slot = writeSlot(slot, synced);
+            disk.delete(layout.getRestoreRecord());
         }
         for (Path path : unreadable) {
             damagedFiles.moveFile(path);

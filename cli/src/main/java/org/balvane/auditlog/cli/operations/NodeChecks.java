@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.node.SigningKeys;
+import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.DirectWriteCheck;
 import org.balvane.auditlog.transport.HostAddresses;
@@ -139,6 +140,7 @@ final class NodeChecks {
             throw new FormatException(directory + " belongs to member " + data.getMember() + ", shard " + origin.shard()
                     + "; expected member " + settings.member() + ", shard " + settings.shard());
         }
+        new CopyMarker(directory).checkOriginal();
         return directory + " belongs to this node";
     }
 }

@@ -14,6 +14,7 @@ import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 
 /** A second machine with one member's disk, keys and address, as when a virtual machine is copied. */
@@ -48,6 +49,8 @@ final class Clones {
         testbed.getNetwork().attachClone(member, peers);
         LocalCluster clone = LocalCluster.open(copy.path(), HOOKS);
         for (NodeId node : testbed.getNodes(original)) {
+            // A copied virtual machine keeps the birth times of its files.
+            new CopyMarker(copy.getMember(member).readDataDirectory(node.shard())).confirmMove();
             clone.launch(node);
         }
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -27,9 +28,11 @@ public record DataFiles(Path directory, Path backupDirectory) {
         runProgram("cp", "-a", directory, backupDirectory);
     }
 
+    /** Rolls the directory back as a block-level image does, which the node cannot detect. */
     public void restoreBackup() throws IOException {
         wipe();
         runProgram("cp", "-aT", backupDirectory, directory);
+        new CopyMarker(directory).confirmMove();
     }
 
     /** Makes a wipe or restore survive a power loss. */

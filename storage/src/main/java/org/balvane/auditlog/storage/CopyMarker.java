@@ -1,0 +1,111 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.AtomicFiles;
+
+/**
+ * A file that holds its own birth time. A copy of it has another one, whereas a reboot, a remount, a rename and a change of owner
+ * keep it. A running node replaces the file regularly, so that a backup that is written over it in place does not match either.
+ */
+public final class CopyMarker {
+    private static final int LENGTH = Long.BYTES + Integer.BYTES;
+
+    private final Disk disk = new Disk();
+    private final DataLayout layout;
+
+    public CopyMarker(Path dataDirectory) {
+        layout = new DataLayout(dataDirectory);
+    }
+
+    /** Throws {@link FormatException} if the directory is a copy. One without a readable marker, as of an earlier release, passes. */
+    public void checkOriginal() throws IOException {
+        Path file = layout.getCopyMarker();
+        if (!Files.exists(file)) {
+            return;
+        }
+        FileTime birthTime = readBirthTime(file);
+        Bytes content;
+        try (ReadableFile input = disk.openZeroFilling(file)) {
+            content = input.read(0, (int) Math.min(input.getSize(), LENGTH));
+        }
+        // The birth time is read again because a running node may have replaced the file meanwhile.
+        if (content.length() == LENGTH
+                && content.equals(encodeTime(content.asByteBuffer().getLong()))
+                && !content.equals(encodeTime(birthTime.to(TimeUnit.NANOSECONDS)))
+                && birthTime.equals(readBirthTime(file))) {
+            throw new FormatException(
+                    layout.directory() + " is a copy, so it may lack votes that this node has cast. Run"
+                            + " 'auditlog data moved --config NODE_TOML' if the node was stopped before the copy and has not run since,"
+                            + " or 'auditlog data restored --config NODE_TOML' for a backup or if you are not sure");
+        }
+    }
+
+    /** Replaces the marker by a new file, unless it shows a copy. The caller holds the directory's lock. */
+    public void renew() throws IOException {
+        checkOriginal();
+        write();
+    }
+
+    /** Accepts a copy from which no vote is missing. Throws if a node runs on it. */
+    public void confirmMove() throws IOException {
+        try (DirectoryLock _ = lockDirectory()) {
+            write();
+        }
+    }
+
+    /** Makes the next start treat the directory as a lost disk, but keep its blocks. Throws if a node runs on it. */
+    public void confirmRestore() throws IOException {
+        try (DirectoryLock _ = lockDirectory()) {
+            AtomicFiles.write(layout.getRestoreRecord(), "");
+            write();
+        }
+    }
+
+    private DirectoryLock lockDirectory() throws IOException {
+        // A backup may omit the lock file and empty directories, and the node's account may not be the caller's.
+        AtomicFiles.createSharedDirectories(layout.getTemporaryDirectory());
+        if (!Files.exists(layout.getLockFile())) {
+            AtomicFiles.write(layout.getLockFile(), "");
+        }
+        return DirectoryLock.acquire(layout);
+    }
+
+    private void write() throws IOException {
+        Path temporary =
+                layout.getTemporaryDirectory().resolve(layout.getCopyMarker().getFileName());
+        disk.delete(temporary);
+        try (FileChannel channel = disk.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            FileTime birthTime = readBirthTime(temporary);
+            disk.write(channel, encodeTime(birthTime.to(TimeUnit.NANOSECONDS)).asByteBuffer(), 0);
+            // On a file system without birth times, the JDK reports the modification time instead.
+            Files.setLastModifiedTime(temporary, birthTime);
+            AtomicFiles.copyOwner(layout.directory(), temporary);
+            channel.force(true);
+        }
+        disk.publish(temporary, layout.getCopyMarker());
+    }
+
+    private static FileTime readBirthTime(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+    }
+
+    private static Bytes encodeTime(long timeNanos) {
+        Bytes time = new Encoder().writeI64(timeNanos).toBytes();
+        return Bytes.wrap(ByteBuffer.allocate(LENGTH)
+                .put(time.asByteBuffer())
+                .putInt(DiskRecord.computeChecksum(List.of(time)))
+                .array());
+    }
+}

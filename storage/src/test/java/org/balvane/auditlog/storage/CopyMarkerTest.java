@@ -1,0 +1,129 @@
+package org.balvane.auditlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.balvane.auditlog.format.Bytes;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CopyMarkerTest {
+    private final TestChain chain = TestChain.createMixed(60);
+
+    @TempDir
+    Path root;
+
+    private Path data;
+    private CopyMarker marker;
+
+    @BeforeEach
+    void createDirectory() throws Exception {
+        data = root.resolve("data");
+        marker = new CopyMarker(data);
+        try (TestStore test = TestStore.create(data, chain)) {
+            test.appendTo(chain.getHeight());
+            test.writeVoteState(Bytes.fromUtf8("votes"));
+            marker.renew();
+        }
+        waitForClockTick();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rm -r data && cp -a backup data",
+                "rm -r data && cp -r backup data",
+                "cp -aT backup data",
+                "cp -rT backup data",
+                "tar -C backup -c . | tar -C data -x",
+                "tar -C backup -c . | tar -C data -x --overwrite"
+            })
+    void restoredBackupIsRefused(String restoreCommand) throws Exception {
+        runShell("cp -a data backup");
+        marker.renew();
+        runShell(restoreCommand);
+
+        assertThatThrownBy(marker::checkOriginal).hasMessageContainingAll("is a copy", "data moved", "data restored");
+        assertThatThrownBy(marker::renew).hasMessageContaining("is a copy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -a data backup",
+                "mv data renamed && mkdir parent && mv renamed parent && ln -s parent/renamed data",
+                "chmod -R g+w data && touch data/*",
+                "echo incomplete > data/tmp/copy-marker",
+                "rm data/copy-marker",
+                "truncate -s 5 data/copy-marker",
+                "printf X | dd of=data/copy-marker conv=notrunc status=none"
+            })
+    void originalPasses(String command) throws Exception {
+        runShell(command);
+
+        assertThatCode(marker::renew).doesNotThrowAnyException();
+    }
+
+    @Test
+    void movedDirectoryIsIntactAndItsNextCopyIsRefused() throws Exception {
+        runShell("cp -a data copy && rm -r data && mv copy data");
+        marker.confirmMove();
+        marker.checkOriginal();
+        try (TestStore test = TestStore.open(data, chain)) {
+            assertThat(test.recovered.intact()).isTrue();
+        }
+        waitForClockTick();
+        runShell("cp -a data copy");
+
+        assertThatThrownBy(new CopyMarker(root.resolve("copy"))::checkOriginal).hasMessageContaining("is a copy");
+    }
+
+    @Test
+    void restoredDirectoryKeepsItsBlocksAndIsLostUntilTheNextVoteState() throws Exception {
+        runShell("cp -a data copy && rm -r data copy/lock copy/tmp && mv copy data");
+        marker.confirmRestore();
+        marker.confirmMove();
+        marker.checkOriginal();
+        for (int restart = 0; restart < 2; restart++) {
+            try (TestStore test = TestStore.open(data, chain)) {
+                assertThat(test.recovered.intact()).isFalse();
+                assertThat(test.damageReports).isEmpty();
+                test.assertBlocks(1, chain.getHeight());
+            }
+        }
+        try (TestStore test = TestStore.open(data, chain)) {
+            test.writeVoteState(Bytes.fromUtf8("recovered"));
+        }
+        try (TestStore test = TestStore.open(data, chain)) {
+            assertThat(test.recovered.intact()).isTrue();
+        }
+    }
+
+    @Test
+    void statementAboutARunningNodeIsRefused() throws Exception {
+        try (TestStore _ = TestStore.open(data, chain)) {
+            assertThatThrownBy(marker::confirmRestore).hasMessageContaining("in use");
+            assertThatThrownBy(marker::confirmMove).hasMessageContaining("in use");
+        }
+    }
+
+    /** Birth times advance in ticks of up to 10 ms. */
+    private static void waitForClockTick() throws InterruptedException {
+        Thread.sleep(25);
+    }
+
+    private void runShell(String command) throws Exception {
+        Process process = new ProcessBuilder("sh", "-c", command)
+                .directory(root.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+}
