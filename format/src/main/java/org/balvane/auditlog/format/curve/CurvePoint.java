@@ -53,7 +53,7 @@ final class CurvePoint {
         return decode(key.bytes());
     }
 
-    /** Decodes {@code point} as in RFC 8032, section 5.1.3, or returns null if it is not on the curve. */
+    /** Decodes {@code point} as in RFC 8032, section 5.1.3, or returns null if it is not on the curve or not canonical. */
     static @Nullable CurvePoint decode(Bytes point) {
         byte[] encoding = point.toByteArray();
         int[] y = decodeElement(encoding);
@@ -68,7 +68,10 @@ final class CurvePoint {
         if ((encodeElement(x)[0] & 1) != (encoding[ENCODING_LENGTH - 1] & 0xff) >>> 7) {
             x = multiply(x, createElement(-1));
         }
-        return new CurvePoint(x, y, createElement(1), multiply(x, y));
+        // The encodings differ if y is not below the prime, or if x is 0 and its sign bit is set.
+        return encodeAffine(x, y, createElement(1)).equals(point)
+                ? new CurvePoint(x, y, createElement(1), multiply(x, y))
+                : null;
     }
 
     /** Returns the canonical encoding of (x / z, y / z), given as little-endian numbers below 2^255. */
