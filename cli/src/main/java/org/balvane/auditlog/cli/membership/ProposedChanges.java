@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Auditor;
@@ -89,13 +90,20 @@ final class ProposedChanges {
                 : "its member must run 'configuration fetch' and then 'member rotate' again";
         for (Map.Entry<String, PublicKey> key : List.of(
                 Map.entry("a signing key", described.signingKey()), Map.entry("an admin key", described.adminKey()))) {
-            int lastEpoch = findLastEpoch(chain, key.getValue());
+            int lastEpoch = findLastEpoch(
+                    chain,
+                    member -> List.of(member.signingKey(), member.adminKey()).contains(key.getValue()));
             if (lastEpoch >= 0 && lastEpoch < chain.getEpoch()) {
                 throw new FormatException(file + " names " + key.getKey() + " that was retired in epoch "
                         + (lastEpoch + 1) + "; " + remedy);
             }
         }
         if (isReplacement) {
+            int lastEpoch = findLastEpoch(chain, member -> member.tlsAuthority().equals(described.tlsAuthority()));
+            if (lastEpoch >= 0) {
+                throw new FormatException(file + " names the TLS authority that a member had in epoch " + lastEpoch
+                        + ", whose certificates and sealed entries would count as the newcomer's; " + remedy);
+            }
             return described;
         }
         return new Member(
@@ -106,13 +114,10 @@ final class ProposedChanges {
                 current.addresses());
     }
 
-    /** Returns the newest epoch in which any member has {@code key}, or -1. */
-    private static int findLastEpoch(ConfigurationChain chain, PublicKey key) {
+    /** Returns the newest epoch in which any member meets {@code condition}, or -1. */
+    private static int findLastEpoch(ConfigurationChain chain, Predicate<Member> condition) {
         int epoch = chain.getEpoch();
-        while (epoch >= 0
-                && chain.getConfiguration(epoch).members().stream()
-                        .noneMatch(member -> member.signingKey().equals(key)
-                                || member.adminKey().equals(key))) {
+        while (epoch >= 0 && chain.getConfiguration(epoch).members().stream().noneMatch(condition)) {
             epoch--;
         }
         return epoch;

@@ -107,6 +107,27 @@ class MemberCommandsTest {
         assertThat(proposeDescriptor(2, current)).contains("signing key that was retired in epoch 1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newcomerNeedsANewTlsAuthority(boolean isAuthorityRetired) throws Exception {
+        Member first = Descriptors.readMember(home.resolve("descriptor.json"));
+        Path current = isAuthorityRetired ? writeChain(Descriptors.readMember(createMember(5))) : genesis;
+        Member newcomer = Descriptors.readMember(createMember(4));
+        Descriptors.writeMember(
+                home,
+                new Member(
+                        newcomer.name(),
+                        newcomer.adminKey(),
+                        newcomer.signingKey(),
+                        first.tlsAuthority(),
+                        newcomer.addresses()));
+
+        assertThat(proposeDescriptor(2, current)).contains("TLS authority that a member had in epoch 0");
+
+        Descriptors.writeMember(home, newcomer);
+        proposeDescriptor(0, current);
+    }
+
     @Test
     void newClusterInitializesTheConfiguredDataDirectory() {
         runMemberCommand(0, "join", "--new-cluster", "--set", "data_directory='nvme/data'");
