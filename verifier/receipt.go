@@ -8,15 +8,23 @@ import (
 
 var tlogProofPattern = regexp.MustCompile(`(?s)^c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (\d+)\n((?:\S+\n)*)\n(.*)$`)
 
-// receiptVerifier remembers the checkpoints that it has verified, by the text of their notes.
+// receiptVerifier remembers the checkpoints that it has verified, by the text of their notes, and what its receipts state.
 type receiptVerifier struct {
 	chain       configurationChain
 	checkpoints map[string]checkpoint
+	hashes      map[logPosition]hash
+}
+
+// logPosition is an entry's index, a tree's size or a block's height, as kind says.
+type logPosition struct {
+	shard  int
+	kind   string
+	number uint64
 }
 
 // verifyReceipts returns the number of receipts in a JSON Lines or tlog-proof file.
 func verifyReceipts(chain configurationChain, data []byte) (receiptCount int) {
-	verifier := receiptVerifier{chain, map[string]checkpoint{}}
+	verifier := receiptVerifier{chain, map[string]checkpoint{}, map[logPosition]hash{}}
 	if bytes.HasPrefix(data, []byte("c2sp.org/")) {
 		fields := tlogProofPattern.FindStringSubmatch(string(data))
 		require(fields != nil, "the file is not a tlog-proof@v1 with an extra line")
@@ -54,8 +62,19 @@ func (v receiptVerifier) verifyReceipt(leaf []byte, index uint64, proofInBase64 
 	for _, text := range proofInBase64 {
 		proof = append(proof, decodeBase64Hash(text))
 	}
-	verifyInclusion(decodeAll(leaf, (*decoder).readLeafAndHash), index, certified.treeSize, proof, certified.treeRoot)
+	leafHash, shard := decodeAll(leaf, (*decoder).readLeafAndHash), certified.origin.shard
+	verifyInclusion(leafHash, index, certified.treeSize, proof, certified.treeRoot)
+	v.compareHash(logPosition{shard, "entry at index", index}, leafHash)
+	v.compareHash(logPosition{shard, "tree of size", certified.treeSize}, certified.treeRoot)
+	v.compareHash(logPosition{shard, "block at height", certified.height}, certified.headerHash)
 	return certified
+}
+
+func (v receiptVerifier) compareHash(position logPosition, value hash) {
+	earlier, exists := v.hashes[position]
+	require(!exists || earlier == value, "the log of shard %d has forked: an earlier receipt has another %s %d",
+		position.shard, position.kind, position.number)
+	v.hashes[position] = value
 }
 
 // addSuccessorsFromNote extends chain by the configurations line of note, if it has one.

@@ -279,6 +279,7 @@ public final class Audit implements Closeable {
             });
         } finally {
             chain = verifier.getChain();
+            verifier.close();
         }
         if (!absentShards.isEmpty() && !options.wholeCluster()) {
             warnings.add("the receipts of shards " + absentShards + " in " + file + " were not compared with a log");

@@ -7,16 +7,22 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -25,8 +31,8 @@ import org.balvane.auditlog.format.receipt.SignedNote;
 import org.balvane.auditlog.format.receipt.TlogProof;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies receipt files in parallel in bounded memory. Recently verified checkpoints are not verified again. */
-public final class ReceiptVerifier {
+/** Verifies receipt files in parallel, and compares all their receipts. Recently verified checkpoints are not verified again. */
+public final class ReceiptVerifier implements AutoCloseable {
     private static final int MAX_CACHED_CHECKPOINT_COUNT = 4096;
     private static final int MAX_TLOG_PROOF_BYTES = 128 << 20;
     /** One thread reads the file and feeds no more tasks than this; further chunks would only fill the young generation. */
@@ -37,16 +43,29 @@ public final class ReceiptVerifier {
     private final Map<CertifiedCheckpoint, Optional<Exception>> verdicts = new ConcurrentHashMap<>();
 
     private final EpochRanges epochRanges = new EpochRanges();
+    private final ReceiptComparison comparison = new ReceiptComparison();
+    private final NavigableMap<Integer, Long> receiptCountsByEpoch = new TreeMap<>();
 
     /** Receives each verified checkpoint at least once, in file order. */
     public interface CheckpointListener {
         void onCheckpoint(CertifiedCheckpoint certified, long lineNumber) throws IOException;
     }
 
+    /** What the receipt on line {@code lineNumber} of its chunk states. */
+    private record Claim(int lineNumber, Checkpoint checkpoint, long index, Hash leafHash) {
+        Claim(int lineNumber, Receipt receipt) {
+            this(
+                    lineNumber,
+                    receipt.certified().checkpoint(),
+                    receipt.index(),
+                    receipt.leaf().computeHash());
+        }
+    }
+
     /** Lines are counted from the start of the chunk; {@code error} describes line {@code lineCount}. */
     private record ChunkResult(
             int lineCount,
-            int receiptCount,
+            List<Claim> claims,
             Map<CertifiedCheckpoint, Integer> firstLines,
             @Nullable Exception error) {}
 
@@ -57,7 +76,7 @@ public final class ReceiptVerifier {
     /**
      * Verifies a JSON Lines file or a {@code .tlog-proof} file, and returns its number of receipts.
      *
-     * @throws VerificationException naming the first line that is malformed or invalid
+     * @throws VerificationException naming the first line that is malformed or invalid, or contradicts an earlier receipt of any file
      */
     public long verifyFile(Path file, CheckpointListener listener) throws IOException, VerificationException {
         if (Files.isDirectory(file)) {
@@ -84,16 +103,41 @@ public final class ReceiptVerifier {
                     epochRanges.add(entry.getKey().checkpoint(), file + ":" + (lineCount + entry.getValue()));
                     listener.onCheckpoint(entry.getKey(), lineCount + entry.getValue());
                 }
+                compareClaims(result.claims(), file, lineCount);
                 lineCount += result.lineCount();
-                receiptCount += result.receiptCount();
+                receiptCount += result.claims().size();
             }
         }
         return receiptCount;
     }
 
+    /** Returns how many of the verified receipts are signed by the keys of an epoch that is known to have ended. */
+    public long countReceiptsOfEndedEpochs() {
+        return receiptCountsByEpoch.headMap(chain.getEpoch()).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        comparison.close();
+    }
+
     /** Returns the configurations, with those that the verified files carried. */
     ConfigurationChain getChain() {
         return chain;
+    }
+
+    private void compareClaims(List<Claim> claims, Path file, long previousLineCount) throws VerificationException {
+        for (Claim claim : claims) {
+            String conflict = comparison.findConflict(claim.checkpoint(), claim.index(), claim.leafHash());
+            if (conflict != null) {
+                throw new VerificationException(file + ":" + (previousLineCount + claim.lineNumber())
+                        + ": the log of shard " + claim.checkpoint().origin().shard()
+                        + " has forked: an earlier receipt, which is also valid, has " + conflict);
+            }
+            receiptCountsByEpoch.merge(claim.checkpoint().epoch(), 1L, Long::sum);
+        }
     }
 
     private ChunkResult verifyTlogProof(Bytes content) {
@@ -102,9 +146,9 @@ public final class ReceiptVerifier {
             chain = SignedNote.extendChain(text, chain);
             Receipt receipt = TlogProof.parse(text, chain);
             receipt.verify(chain);
-            return new ChunkResult(1, 1, Map.of(receipt.certified(), 1), null);
+            return new ChunkResult(1, List.of(new Claim(1, receipt)), Map.of(receipt.certified(), 1), null);
         } catch (VerificationException | FormatException e) {
-            return new ChunkResult(1, 0, Map.of(), e);
+            return new ChunkResult(1, List.of(), Map.of(), e);
         }
     }
 
@@ -114,7 +158,7 @@ public final class ReceiptVerifier {
         // One byte is one character in this charset, and String.indexOf is vectorized.
         String text = new String(chunk.array(), chunk.offset(), chunk.length(), StandardCharsets.ISO_8859_1);
         int lineCount = 0;
-        int receiptCount = 0;
+        List<Claim> claims = new ArrayList<>();
         try {
             for (int start = 0; start < text.length(); ) {
                 int newline = text.indexOf('\n', start);
@@ -124,14 +168,14 @@ public final class ReceiptVerifier {
                     Receipt receipt = json.parse(chunk.slice(start, end - start), chain);
                     receipt.verifyInclusion();
                     firstLines.putIfAbsent(receipt.certified(), lineCount);
-                    receiptCount++;
+                    claims.add(new Claim(lineCount, receipt));
                 }
                 start = end + 1;
             }
         } catch (VerificationException | FormatException e) {
-            return verifyCheckpoints(new ChunkResult(lineCount, receiptCount, firstLines, e));
+            return verifyCheckpoints(new ChunkResult(lineCount, claims, firstLines, e));
         }
-        return verifyCheckpoints(new ChunkResult(lineCount, receiptCount, firstLines, null));
+        return verifyCheckpoints(new ChunkResult(lineCount, claims, firstLines, null));
     }
 
     /** Returns {@code result}, or the error at the first line whose checkpoint is invalid. */
@@ -142,7 +186,7 @@ public final class ReceiptVerifier {
         for (Map.Entry<CertifiedCheckpoint, Integer> entry : result.firstLines().entrySet()) {
             Optional<Exception> error = verdicts.computeIfAbsent(entry.getKey(), this::findError);
             if (error.isPresent()) {
-                return new ChunkResult(entry.getValue(), 0, Map.of(), error.get());
+                return new ChunkResult(entry.getValue(), List.of(), Map.of(), error.get());
             }
         }
         return result;

@@ -93,9 +93,12 @@ class FrozenVectorsTest {
         Path genesisAlone = Files.copy(vectors.resolve("genesis.json"), directory.resolve("genesis.json"));
         Object result;
         switch (kind) {
-            case "receipts" ->
-                result = new ReceiptVerifier(GenesisFile.read(vectors.resolve("genesis.json")))
-                        .verifyFile(path, (_, _) -> {});
+            case "receipts" -> {
+                try (ReceiptVerifier verifier =
+                        new ReceiptVerifier(GenesisFile.read(vectors.resolve("genesis.json")))) {
+                    result = verifier.verifyFile(path, (_, _) -> {});
+                }
+            }
             case "evidence" ->
                 result = EvidenceFile.verify(path, GenesisFile.read(genesisAlone))
                         .evidence()

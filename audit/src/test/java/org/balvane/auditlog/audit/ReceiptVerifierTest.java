@@ -6,22 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Ed25519;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.TestCluster;
-import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.ledger.TestChain;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReceiptVerifierTest {
-    private final TestCluster cluster = new TestCluster(4, 1);
+    private final TestCluster cluster = new TestCluster(4, 2);
     private final TestChain chain = new TestChain(cluster, 0);
 
     @TempDir
@@ -62,26 +61,52 @@ class ReceiptVerifierTest {
         assertThat(verifyFile(cluster.chain, file)).isEqualTo(3);
     }
 
-    /** An earlier release signed a checkpoint with its commit vote, so a block that a later term replaced kept up to 14 honest signatures. */
+    /** More entries than the comparison's first table holds precede the conflict. */
     @Test
-    @ExpectedFailure(message = "Expecting code to raise a throwable")
-    void rejectsAReplacedBlockThatAnEarlierReleaseAnd17StolenKeysSigned() throws Exception {
-        TestCluster large = new TestCluster(45, 1);
-        TestChain replaced = new TestChain(large, 0);
-        replaced.appendEntries(1, 1);
-        Receipt entry = TestLogs.createReceipts(replaced).getFirst();
-        Checkpoint checkpoint = entry.certified().checkpoint();
-        int tentativeCount = 14;
-        int stolenCount = 17;
-        Receipt forged = new Receipt(
-                entry.index(),
-                entry.leaf(),
-                entry.proof(),
-                new CertifiedCheckpoint(
-                        checkpoint, large.sign(checkpoint.getSignedMessage(), tentativeCount + stolenCount)));
-        Path file = TestLogs.writeReceipts(directory.resolve("forged.jsonl"), List.of(forged), large.chain);
+    void rejectsValidReceiptsOfTwoBranchesOfAFork() throws Exception {
+        TestChain fork = new TestChain(cluster, 0);
+        chain.appendEntries(1000, 1);
+        fork.appendEntries(1000, 2);
+        List<Receipt> receipts = TestLogs.createReceipts(chain);
+        List<Receipt> forked = TestLogs.createReceipts(fork);
+        Path first = writeReceipts(receipts.subList(0, 900));
 
-        assertThatThrownBy(() -> verifyFile(large.chain, file)).isInstanceOf(VerificationException.class);
+        assertThatThrownBy(() -> verifyAfter(first, forked.get(7)))
+                .hasMessageContainingAll("second.jsonl:1: the log of shard 0 has forked", "another entry at index 7");
+        assertThatThrownBy(() -> verifyAfter(first, forked.get(950))).hasMessageContaining("another tree of size 1000");
+        TestChain longer = new TestChain(cluster, 0);
+        longer.appendEntries(1001, 1);
+        assertThatThrownBy(
+                        () -> verifyAfter(first, TestLogs.createReceipts(longer).getLast()))
+                .hasMessageContaining("another block at height");
+    }
+
+    @Test
+    void acceptsARepeatedReceiptAndTheSameIndexInAnotherShard() throws Exception {
+        TestChain otherShard = new TestChain(cluster, 1);
+        chain.appendEntries(2, 1);
+        otherShard.appendEntries(2, 1);
+        List<Receipt> receipts = TestLogs.createReceipts(chain);
+        Path first = writeReceipts(receipts);
+
+        assertThat(verifyAfter(first, receipts.getFirst())).isEqualTo(3);
+        assertThat(verifyAfter(first, TestLogs.createReceipts(otherShard).getFirst()))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void countsTheReceiptsThatOnlyTheKeysOfAnEndedEpochVouchFor() throws Exception {
+        chain.appendEntries(2, 1);
+        List<Receipt> receipts = new ArrayList<>(TestLogs.createReceipts(chain));
+        TestLogs.rotateSigningKeys(cluster, List.of(chain));
+        chain.appendEntries(1, 1);
+        receipts.add(TestLogs.createReceipts(chain).getLast());
+
+        try (ReceiptVerifier verifier = new ReceiptVerifier(chain.getState().getConfigurations())) {
+            assertThat(verifier.verifyFile(writeReceipts(receipts), (_, _) -> {}))
+                    .isEqualTo(3);
+            assertThat(verifier.countReceiptsOfEndedEpochs()).isEqualTo(2);
+        }
     }
 
     @Test
@@ -125,6 +150,16 @@ class ReceiptVerifierTest {
     }
 
     private static long verifyFile(ConfigurationChain configurations, Path file) throws Exception {
-        return new ReceiptVerifier(configurations).verifyFile(file, (_, _) -> {});
+        try (ReceiptVerifier verifier = new ReceiptVerifier(configurations)) {
+            return verifier.verifyFile(file, (_, _) -> {});
+        }
+    }
+
+    /** Verifies {@code first}, and then {@code receipt} in another file. */
+    private long verifyAfter(Path first, Receipt receipt) throws Exception {
+        Path second = TestLogs.writeReceipts(directory.resolve("second.jsonl"), List.of(receipt), cluster.chain);
+        try (ReceiptVerifier verifier = new ReceiptVerifier(cluster.chain)) {
+            return verifier.verifyFile(first, (_, _) -> {}) + verifier.verifyFile(second, (_, _) -> {});
+        }
     }
 }

@@ -110,7 +110,10 @@ public final class ProveCommand {
             throw new FormatException(
                     receiptsFile + " is a pipe or device; expected a regular file, since it is read twice");
         }
-        long receiptCount = new ReceiptVerifier(chain).verifyFile(receiptsFile, (_, _) -> {});
+        long receiptCount;
+        try (ReceiptVerifier verifier = new ReceiptVerifier(chain)) {
+            receiptCount = verifier.verifyFile(receiptsFile, (_, _) -> {});
+        }
         Files.createDirectories(directory);
         ReceiptJson json = new ReceiptJson();
         try (InputStream input = Files.newInputStream(receiptsFile)) {

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.cli.verify;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -27,21 +28,28 @@ public final class VerifyCommand {
     @Spec
     private CommandSpec spec;
 
-    @Command(name = "receipts", description = "Checks receipts, and names the first invalid line.")
+    @Command(name = "receipts", description = "Checks and compares receipts, and names the first invalid line.")
     void verifyReceipts(
             @Mixin GenesisOption genesis,
             @Parameters(arity = "1..*", paramLabel = "FILE", description = "JSON Lines, or a .tlog-proof file.")
                     List<Path> files)
             throws IOException, VerificationException {
-        ReceiptVerifier verifier = new ReceiptVerifier(genesis.readChain());
-        long receiptCount = 0;
-        for (Path file : files) {
-            receiptCount += verifier.verifyFile(file, (_, _) -> {});
+        try (ReceiptVerifier verifier = new ReceiptVerifier(genesis.readChain())) {
+            long receiptCount = 0;
+            for (Path file : files) {
+                receiptCount += verifier.verifyFile(file, (_, _) -> {});
+            }
+            if (receiptCount == 0) {
+                throw new FormatException("found no receipt in " + files);
+            }
+            PrintWriter output = spec.commandLine().getOut();
+            output.println("OK: " + receiptCount + " receipts verify");
+            long endedCount = verifier.countReceiptsOfEndedEpochs();
+            if (endedCount > 0) {
+                output.println(endedCount + " of them are of an ended epoch: signed, not confirmed against the log."
+                        + " 'verify log --receipts' confirms them");
+            }
         }
-        if (receiptCount == 0) {
-            throw new FormatException("found no receipt in " + files);
-        }
-        spec.commandLine().getOut().println("OK: " + receiptCount + " receipts verify");
     }
 
     @Command(name = "log", description = "Checks a data directory or an archive, and names the first bad position.")
