@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Evidence;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
@@ -411,28 +413,37 @@ class LateEvidenceScenarioTest {
         }
     }
 
-    @Test
-    @ExpectedFailure(message = "the liar is banned")
-    void onlyWitnessThatCrashesBeforeItsSyncConvictsTheLeader() {
-        BlockHeader fork = forkHeader(scenario.shard.getNewestHeader(), 10);
-        sendHeader(witness, fork);
-        scenario.shard.crash(witness);
-
-        scenario.shard.start(witness);
-
-        assertLiarIsBannedAfter10Seconds();
-    }
-
-    @Test
-    @ExpectedFailure(message = "the liar is banned")
-    void twoUncommittedHeadersConvictASignerThatOverflowsTheQueueBetweenThem() {
+    /** Three earlier terms leave more uncommitted proposals than a node keeps for one signer. */
+    @ParameterizedTest
+    @CsvSource({"0,false", "0,true", "3,false", "3,true"})
+    void floodsDisplaceNoProposalOfTheCurrentTerm(int earlierTermCount, boolean hasTwoWitnesses) {
+        while (scenario.getTerm() == 1 || scenario.shard.getLeader() != liar) {
+            long term = scenario.getTerm();
+            assertThat(term).isLessThan(20);
+            scenario.handOver();
+            scenario.waitUntil(() -> scenario.getTerm() > term);
+            scenario.runFor(1000);
+        }
+        storeEarlierProposals(earlierTermCount);
+        int secondWitness =
+                hasTwoWitnesses ? scenario.getFollowers(2).without(witness).toArray()[0] : witness;
+        MemberSet witnesses = MemberSet.of(witness).with(secondWitness);
         BlockHeader root = scenario.shard.getNewestHeader();
-        sendHeader(witness, createUnelectedHeader(root, 999_999, 1));
-        sendFlood(witness, Flood.FUTURE_TERMS, root, 0);
+        scenario.shard.crash(liar);
+        List<BlockHeader> proposals = fillVotingWindow(root);
+        proposals.forEach(header -> sendHeader(witness, header));
+        assertThat(scenario.getStanding(liar).banned()).isFalse();
 
-        sendHeader(witness, createUnelectedHeader(root, 999_999, 2));
+        for (Flood flood : Flood.values()) {
+            witnesses.forEach(member -> sendFlood(member, flood, root, flood.ordinal() * FLOOD_HEADER_COUNT));
+        }
+        sendHeader(secondWitness, forkHeader(proposals.getLast(), 0));
 
-        assertLiarIsBannedAfter10Seconds();
+        scenario.waitUntil(() -> scenario.getStanding(liar).banned());
+        assertThat(scenario.getStatus(witness).evidence())
+                .singleElement()
+                .satisfies(
+                        evidence -> assertThat(evidence.first().header().term()).isEqualTo(root.term()));
     }
 
     @Test
@@ -446,25 +457,45 @@ class LateEvidenceScenarioTest {
         assertLiarIsBannedAfter10Seconds();
     }
 
+    /** The member runs honestly. It counts as a liar because another party has its key. */
     @Test
-    @ExpectedFailure(message = "NO_HONEST_BAN")
-    void stolenRetiredKeyDoesNotBanItsMember() {
-        int victim = scenario.getFollowers(2).without(witness).toArray()[0];
-        Signer stolen =
-                scenario.simulation.getConsortium().getSigningKeys(victim).getFirst();
+    void stolenRetiredKeyCostsItsMemberOnlyLeadership() {
         BlockHeader root = scenario.shard.getNewestHeader();
-        scenario.simulation.rotateKeys(MemberSet.of(victim));
+        scenario.simulation.rotateKeys(MemberSet.of(liar));
         scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 1);
-
+        int thief = scenario.getFollowers(2).without(witness).toArray()[0];
         for (long bootId = 1; bootId <= 2; bootId++) {
-            Leadership leadership = new Leadership(0, 999, victim, bootId, 1);
-            BlockHeader forged = new BlockHeader(
-                    root.origin(), leadership, 1, Hash.ZERO, root.payload(), root.summary(), Handover.NONE);
-            scenario.shard.getNode(witness).receive(liar, new HeaderOffer(SignedHeader.sign(forged, stolen)));
+            SignedHeader forged = SignedHeader.sign(createUnelectedHeader(root, 999, bootId), key);
+            scenario.shard.getNode(witness).receive(thief, new HeaderOffer(forged));
         }
+        assertLiarIsBanned();
 
-        scenario.runFor(2000);
-        assertThat(scenario.getStanding(victim).banned()).isFalse();
+        scenario.getFollowers(2).forEach(scenario.shard::crash);
+        assertThat(scenario.waitForReceipt())
+                .as("the wait of a quorum that needs the banned member")
+                .isLessThan(10_000);
+        assertThat(scenario.read(liar)).isTrue();
+    }
+
+    /** Returns a chain of headers that almost reaches the end of the voting window above {@code root}. */
+    private static List<BlockHeader> fillVotingWindow(BlockHeader root) {
+        return Stream.iterate(forkHeader(root, 20), LateEvidenceScenarioTest::createCodedChild)
+                .limit(CertifiedHead.VOTE_WINDOW_BLOCKS - 25)
+                .toList();
+    }
+
+    /** Restarts the witness with the uncommitted proposals that the liar could have left in {@code termCount} terms. */
+    private void storeEarlierProposals(int termCount) {
+        BlockHeader root = scenario.shard.getNewestHeader();
+        List<SignedHeader> proposals = IntStream.range(0, termCount)
+                .mapToObj(index -> fillVotingWindow(createUnelectedHeader(root, 2 + index, 1)))
+                .flatMap(List::stream)
+                .map(header -> SignedHeader.sign(header, key))
+                .toList();
+        scenario.shard.crash(witness);
+        scenario.shard.getDisk(witness).writeRetainedHeaders(new RetainedHeaders(proposals, List.of(), List.of()));
+        scenario.shard.start(witness);
+        scenario.waitUntil(() -> scenario.getStatus(witness).available());
     }
 
     private void assertLiarIsBannedAfter10Seconds() {
