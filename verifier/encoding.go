@@ -14,19 +14,20 @@ const anyCount = math.MaxInt32
 
 // The tags of signed and hashed messages.
 const (
-	tagConfiguration     = 0
-	tagClientCertificate = 1
-	tagBundle            = 2
-	tagPayload           = 3
-	tagHeader            = 4
-	tagPrepare           = 5
-	tagTermVote          = 6
-	tagReport            = 8
-	tagLedgerState       = 9
-	tagLedgerUpgrade     = 10
-	tagClientRevocation  = 11
-	tagCustody           = 16
-	tagRangeIndex        = 17
+	tagConfiguration         = 0
+	tagClientCertificate     = 1
+	tagBundle                = 2
+	tagPayload               = 3
+	tagHeader                = 4
+	tagPrepare               = 5
+	tagTermVote              = 6
+	tagReport                = 8
+	tagLedgerState           = 9
+	tagLedgerUpgrade         = 10
+	tagClientRevocation      = 11
+	tagCertificateRevocation = 15
+	tagCustody               = 16
+	tagRangeIndex            = 17
 )
 
 func buildMessage(tag byte, parts ...[]byte) []byte {

@@ -7,6 +7,8 @@ const (
 	firstVersionWithLeaderExemption = 2
 	onlyVersionWithRoundTrips       = 3
 	firstVersionWithNonces          = 3
+	firstVersionWithCutoffs         = 4
+	firstVersionWithReported        = 4
 	firstVersionWithExtension       = 4
 	genesisVersionPrefix            = "ledger-version"
 )

@@ -72,6 +72,8 @@ func (d *decoder) readRecord() record {
 		return ledgerUpgrade{d.readU32(), d.readLedgerVersion(), d.getBytesSince(start), d.readMemberSignatures()}
 	case 7:
 		return clientRevocation{d.readClientID(), d.getBytesSince(start), d.readPublicKey(), d.readSignature()}
+	case 8:
+		return certificateRevocation{d.readCertificateHolder(), d.readInt64(), d.getBytesSince(start), d.readPublicKey(), d.readSignature()}
 	case 9:
 		return d.readCustodyCertificate()
 	default:
@@ -157,6 +159,9 @@ func (r report) applyRecord(state *shardState, header *blockHeader) {
 	message := buildMessage(tagReport, state.origin.encodeBinary(), r.observation)
 	keys, openWindow := state.chain.getConfiguration(r.epoch).signingKeys, state.reputation.window
 	keys.verifySignature(r.observer, message, r.signature)
+	if state.ledgerVersion >= firstVersionWithReported && r.window > 0 {
+		state.reported.add(r.observer)
+	}
 	state.reputation.applyReport(r, header, keys.getQuorumSize())
 	if r.roundTripsMillis != nil {
 		state.centrality.roundTripsMillis[r.observer] = r.roundTripsMillis
@@ -181,6 +186,9 @@ func (next signedConfiguration) applyRecord(state *shardState, _ *blockHeader) {
 		if name != previous.memberNames[member] {
 			state.reputation.members[member] = memberReputation{score: initialScore}
 			state.ranges.holders.remove(member)
+			for number := 0; number <= next.shardCount; number++ {
+				delete(state.cutoffs, certificateHolder{member, number})
+			}
 		}
 	}
 	for client := range state.clientKeys {

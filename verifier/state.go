@@ -20,6 +20,8 @@ type shardState struct {
 	reputation    *reputation
 	centrality    *centrality // Nil except in ledger version 3.
 	ranges        certifiedRanges
+	cutoffs       map[certificateHolder]int
+	reported      memberSet
 }
 
 // revocation has the epoch of its record, and the number of its member's earlier ones.
@@ -42,6 +44,7 @@ func createGenesisState(genesis configurationChain, shardOrigin origin) *shardSt
 	s.reputation = createReputation(len(genesis[0].memberNames))
 	s.setLedgerVersion(genesis.getInitialLedgerVersion())
 	s.verifyExtension(genesis[0])
+	s.cutoffs = map[certificateHolder]int{}
 	genesis.verifyOrigin(s.origin)
 	s.header = s.createGenesisHeader()
 	return s
@@ -77,6 +80,9 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	if s.ledgerVersion == onlyVersionWithRoundTrips || s.ledgerVersion >= firstVersionWithRanges {
 		expectedCount++
 	}
+	if s.ledgerVersion >= firstVersionWithCutoffs {
+		expectedCount += 2
+	}
 	require(len(sections) == expectedCount, "the state has %d sections, expected %d", len(sections), expectedCount)
 	for d := (&decoder{sections[1]}); len(d.remaining) > 0; {
 		shard := d.readInt64()
@@ -88,6 +94,10 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	}
 	if s.ledgerVersion >= firstVersionWithRanges {
 		s.ranges = decodeAll(sections[memberSectionsEnd], (*decoder).readCertifiedRanges)
+	}
+	if s.ledgerVersion >= firstVersionWithCutoffs {
+		s.restoreCutoffs(sections[memberSectionsEnd+1])
+		s.reported = decodeAll(sections[memberSectionsEnd+2], (*decoder).readMemberSet)
 	}
 	for member, section := range sections[3+2*memberCount : memberSectionsEnd] {
 		for d := (&decoder{section}); len(d.remaining) > 0; {

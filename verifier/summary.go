@@ -44,6 +44,9 @@ func (s *shardState) encodeSections() (sections [][]byte) {
 	if s.ledgerVersion >= firstVersionWithRanges {
 		sections = append(sections, s.ranges.encodeSection())
 	}
+	if s.ledgerVersion >= firstVersionWithCutoffs {
+		sections = append(sections, s.encodeCutoffs(), new(encoder).writeMemberSet(s.reported).output)
+	}
 	return sections
 }
 

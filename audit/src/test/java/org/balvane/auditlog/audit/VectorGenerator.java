@@ -15,6 +15,8 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateHolder;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ClientId;
@@ -87,6 +89,7 @@ final class VectorGenerator {
         generator.writeEpochZeroCases();
         generator.writeUpgradeCases();
         generator.writeRevocationCases();
+        generator.writeCertificateRevocationCases();
         generator.writeSessionCases();
         generator.buildLog();
         generator.writeConfigurationCases();
@@ -110,6 +113,14 @@ final class VectorGenerator {
                 withSignatures(valid, otherShard.certify(2).signatures()),
                 false);
 
+        TestChain fork = new TestChain(cluster, 0);
+        fork.appendEntries(6, 21);
+        for (int index : List.of(2, 5)) {
+            TestLogs.writeReceipts(
+                    addCase("receipts", "receipts/fork-with-index-" + index + ".jsonl", false, ""),
+                    List.of(valid, TestLogs.createReceipts(fork).get(index)),
+                    getConfigurations());
+        }
         Path forged = TestLogs.writeLogWithForgedBundle(Files.createTempDirectory("auditlog-vectors"), cluster, chain);
         copySegments("forged-bundle", SegmentFiles.list(forged).subList(0, 1), 5);
     }
@@ -135,6 +146,8 @@ final class VectorGenerator {
         if (chain.getState().getVersion() == 3) {
             addInvalidRecord("wrong-round-trip-count", signRoundTrips(0, 3));
             addInvalidRecord("extension-before-upgrade", chain.signSettings(SETTINGS));
+            addInvalidRecord(
+                    "certificate-revocation-before-upgrade", signCutoff(CertificateHolder.ofOperator(1), 100, 1));
             appendRemoteHandover();
             chain.appendRecords(List.of(chain.signUpgrade(4)));
         }
@@ -234,6 +247,28 @@ final class VectorGenerator {
         addInvalidRecord("certificate-of-revoked-client", chain.issueCertificate(client));
     }
 
+    /** Member 1 is replaced later, which ends its revocation. */
+    private void writeCertificateRevocationCases() throws IOException {
+        CertificateHolder operator = CertificateHolder.ofOperator(1);
+        addInvalidRecord(
+                "certificate-revocation-by-another-member",
+                new CertificateRevocation(
+                        operator,
+                        100,
+                        cluster.adminKeys.get(1).getPublicKey(),
+                        signCutoff(operator, 100, 2).signature()));
+        addInvalidRecord("certificate-revocation-with-another-key", signCutoff(operator, 100, 2));
+        addInvalidRecord("certificate-revocation-of-unknown-shard", signCutoff(CertificateHolder.ofNode(1, 2), 100, 1));
+        chain.appendRecords(List.of(signCutoff(operator, 100, 1), signCutoff(CertificateHolder.ofNode(2, 1), 200, 2)));
+        addInvalidRecord("repeated-certificate-revocation", signCutoff(operator, 100, 1));
+        chain.appendRecords(List.of(signCutoff(operator, 101, 1)));
+    }
+
+    private CertificateRevocation signCutoff(CertificateHolder holder, long cutoffSeconds, int signer) {
+        return CertificateRevocation.sign(
+                cluster.chain.getGenesisHash(), holder, cutoffSeconds, cluster.adminKeys.get(signer));
+    }
+
     /** If only a signature of {@code record} is wrong, the block's summary includes its effect. */
     private void addInvalidRecord(String name, ControlRecord record) throws IOException {
         BlockBuilder builder = createBuilder();
@@ -268,6 +303,7 @@ final class VectorGenerator {
 
     /** Builds four epochs with every other kind of control record, a handover and two producers. */
     private void buildLog() throws IOException {
+        chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
         chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
         chain.appendRecords(
                 List.of(new Anchor(otherShard.certify(2).toCertifiedCheckpoint()), chain.createEvidence(3)));

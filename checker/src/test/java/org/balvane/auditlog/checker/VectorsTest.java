@@ -100,6 +100,8 @@ final class VectorsTest {
     @CsvSource({
         "custody-of-a-bare-quorum, too few holders",
         "custody-with-index-signatures, invalid signature",
+        "certificate-revocation-before-upgrade, precedes ledger version 4",
+        "certificate-revocation-by-another-member, invalid signature",
         "repeated-custody, does not follow",
         "extension-before-upgrade, a configuration extension precedes ledger version 4",
         "round-trips-after-version-3, only ledger version 3 has round trips"

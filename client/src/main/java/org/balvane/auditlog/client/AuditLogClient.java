@@ -22,6 +22,7 @@ import org.balvane.auditlog.client.seal.AutomaticSealing;
 import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
@@ -31,6 +32,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.format.VerificationException;
@@ -397,12 +399,22 @@ public final class AuditLogClient implements AutoCloseable {
      */
     public void revokeClient(int shard, ClientRevocation revocation)
             throws IOException, VerificationException, InterruptedException {
+        submitRevocation(shard, revocation, new Request.SubmitRevocation(revocation));
+    }
+
+    /** Like {@link #revokeClient}, for the TLS certificates of an operator or a node. */
+    public void revokeCertificates(int shard, CertificateRevocation revocation)
+            throws IOException, VerificationException, InterruptedException {
+        submitRevocation(shard, revocation, new Request.SubmitCertificateRevocation(revocation));
+    }
+
+    private void submitRevocation(int shard, Revocation revocation, Request request)
+            throws IOException, VerificationException, InterruptedException {
         AgreementQuery.awaitAnswer(
                 getShard(shard),
                 new AgreementQuery.Question<>(
-                        "the revocation of " + revocation.client(),
-                        connection ->
-                                connection.call(new Request.SubmitRevocation(revocation), Response.Accepted.class)));
+                        "the revocation of " + revocation.describeTarget(),
+                        connection -> connection.call(request, Response.Accepted.class)));
     }
 
     /** Returns the verified proofs of equivocation that one node holds: that of {@code member}, or any if it is null. */

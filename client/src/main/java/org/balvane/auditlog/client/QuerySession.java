@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.api.LogExcerpt;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,7 @@ final class QuerySession implements AutoCloseable {
                         }
                     }
                 }
-                if (e instanceof RefusedException || !(problem instanceof RefusedException)) {
+                if (isStatedByNode(e) || !isStatedByNode(problem)) {
                     problem = e;
                 }
             }
@@ -171,6 +172,10 @@ final class QuerySession implements AutoCloseable {
             shard.handle(opening, NodeConnection::close, _ -> {});
             slowMembers = MemberSet.EMPTY;
         }
+    }
+
+    private static boolean isStatedByNode(@Nullable Exception problem) {
+        return problem instanceof RefusedException || problem instanceof RejectedConnectionException;
     }
 
     private static boolean isFinal(RefusalReason reason) {

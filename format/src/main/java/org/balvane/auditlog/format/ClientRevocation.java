@@ -5,7 +5,7 @@ package org.balvane.auditlog.format;
  *
  * @param adminKey the key that signed it, so that a revocation which a key rotation overtakes is stale and not forged
  */
-public record ClientRevocation(ClientId client, PublicKey adminKey, Signature signature) implements ControlRecord {
+public record ClientRevocation(ClientId client, PublicKey adminKey, Signature signature) implements Revocation {
     public static ClientRevocation sign(Hash genesisHash, ClientId client, Signer adminKey) {
         return new ClientRevocation(
                 client, adminKey.getPublicKey(), adminKey.sign(getSignedMessage(genesisHash, client)));
@@ -16,6 +16,12 @@ public record ClientRevocation(ClientId client, PublicKey adminKey, Signature si
                 ClientId.readFrom(decoder), PublicKey.readFrom(decoder), Signature.readFrom(decoder));
     }
 
+    @Override
+    public String describeTarget() {
+        return client.toString();
+    }
+
+    @Override
     public boolean isAuthentic(Committee committee) {
         return committee.isSignedByAdmin(
                 client.member(), getSignedMessage(committee.origin().genesisHash(), client), signature);

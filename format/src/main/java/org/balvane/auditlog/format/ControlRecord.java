@@ -9,7 +9,7 @@ public sealed interface ControlRecord extends Encodable
                 SignedConfiguration,
                 Anchor,
                 LedgerUpgrade,
-                ClientRevocation,
+                Revocation,
                 CustodyCertificate,
                 IndexCertificate {
     TaggedCodec<ControlRecord> CODEC = new TaggedCodec<ControlRecord>("control record")
@@ -21,6 +21,7 @@ public sealed interface ControlRecord extends Encodable
             .register(5, Anchor.class, Anchor::readFrom)
             .register(6, LedgerUpgrade.class, LedgerUpgrade::readFrom)
             .register(7, ClientRevocation.class, ClientRevocation::readFrom)
+            .register(8, CertificateRevocation.class, CertificateRevocation::readFrom)
             .register(9, CustodyCertificate.class, CustodyCertificate::readFrom)
             .register(10, IndexCertificate.class, IndexCertificate::readFrom);
 }

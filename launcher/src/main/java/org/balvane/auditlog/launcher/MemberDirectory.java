@@ -66,6 +66,10 @@ public record MemberDirectory(Path path) {
         return path.resolve("operator.toml");
     }
 
+    public Path getOperatorTlsFile() {
+        return path.resolve("operator.pem");
+    }
+
     public Path getNodeDirectory(int shard) {
         return path.resolve("shards").resolve(Integer.toString(shard));
     }
@@ -256,7 +260,7 @@ public record MemberDirectory(Path path) {
 
     /** Writes operator.toml, with which {@code auditlog handover} controls this member's nodes. */
     public void createOperator(Path genesisFile) throws IOException {
-        Path tlsFile = path.resolve("operator.pem");
+        Path tlsFile = getOperatorTlsFile();
         CertificateAuthority.read(getAuthorityFile()).issueOperator().write(tlsFile);
         ClientConfig.createReadOnly(getOperatorFile(), genesisFile, tlsFile);
     }

@@ -17,6 +17,10 @@ public enum LedgerRule {
     SESSION_NONCES(3),
     /** A configuration may have an extension. */
     CONFIGURATION_EXTENSION(4),
+    /** A member revokes the TLS certificates of its operator and nodes. */
+    CERTIFICATE_REVOCATION(4),
+    /** The state names the members that have reported on a window after the first. */
+    REPORTED_MEMBERS(4),
     /** Members certify the key indexes of ranges, and their custody of coded ones. */
     CERTIFIED_RANGES(4);
 

@@ -7,9 +7,11 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.FormatException;
@@ -25,6 +27,7 @@ import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
@@ -198,6 +201,24 @@ public final class LedgerState {
     /** Returns whether the log holds a revocation of {@code client} that its member signed. */
     public boolean isRevokedByMember(ClientId client) {
         return contents.clients().isRevokedByMember(client);
+    }
+
+    /** Returns whether the log holds {@code revocation}, or a later one that includes it. */
+    public boolean isInEffect(Revocation revocation) {
+        return switch (revocation) {
+            case ClientRevocation ofClient -> isRevokedByMember(ofClient.client());
+            case CertificateRevocation ofCertificates ->
+                getCertificateCutoffs().getCutoffSeconds(ofCertificates.holder()) >= ofCertificates.cutoffSeconds();
+        };
+    }
+
+    public CertificateCutoffs getCertificateCutoffs() {
+        return contents.cutoffs();
+    }
+
+    /** Returns the members that have reported on a window after the first, and so have stored a vote state. Empty before ledger version 4. */
+    public MemberSet getReportedMembers() {
+        return contents.reported();
     }
 
     /** Returns the number of clients that {@code member} has revoked in this shard. It never decreases. */

@@ -55,7 +55,7 @@ final class Section {
             }
             return decoder.readList(
                     "section",
-                    4 + 3 * Limits.MAX_MEMBER_COUNT,
+                    6 + 3 * Limits.MAX_MEMBER_COUNT,
                     input -> new Section(
                             input.readBytes("section", Integer.MAX_VALUE).copy()));
         });

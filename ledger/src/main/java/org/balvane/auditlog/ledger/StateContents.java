@@ -6,6 +6,7 @@ import java.util.List;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientRevocation;
@@ -28,6 +29,7 @@ import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
@@ -42,7 +44,9 @@ record StateContents(
         Reputation reputation,
         Centrality centrality,
         ClientRegistry clients,
-        CertifiedRanges ranges) {
+        CertifiedRanges ranges,
+        CertificateCutoffs cutoffs,
+        MemberSet reported) {
     private static final int REPUTATION_SECTION_INDEX = 2;
     private static final int FIRST_MEMBER_SECTION_INDEX = 3;
 
@@ -62,7 +66,9 @@ record StateContents(
                 Reputation.createInitial(memberCount),
                 Centrality.createInitial(memberCount, 0),
                 ClientRegistry.create(Collections.nCopies(memberCount, MemberClients.EMPTY), configuration),
-                CertifiedRanges.EMPTY);
+                CertifiedRanges.EMPTY,
+                CertificateCutoffs.EMPTY,
+                MemberSet.EMPTY);
     }
 
     /** The inverse of {@link #toSections}, for sections that match a certified state hash. */
@@ -79,7 +85,11 @@ record StateContents(
         int centralityIndex = firstRevocationIndex + (hasRevocations ? memberCount : 0);
         boolean hasRanges = LedgerRule.CERTIFIED_RANGES.isActiveIn(version);
         int rangesIndex = centralityIndex + (hasCentrality ? 1 : 0);
-        int sectionCount = rangesIndex + (hasRanges ? 1 : 0);
+        boolean hasCutoffs = LedgerRule.CERTIFICATE_REVOCATION.isActiveIn(version);
+        int cutoffsIndex = rangesIndex + (hasRanges ? 1 : 0);
+        boolean hasReported = LedgerRule.REPORTED_MEMBERS.isActiveIn(version);
+        int reportedIndex = cutoffsIndex + (hasCutoffs ? 1 : 0);
+        int sectionCount = reportedIndex + (hasReported ? 1 : 0);
         FormatException.checkRange("section count", sections.size(), sectionCount, sectionCount);
         if (!rules.equals(encodeRules(configurations, version))) {
             throw new VerificationException("the snapshot's configurations end at epoch " + configurations.getEpoch()
@@ -107,7 +117,11 @@ record StateContents(
                 ClientRegistry.create(members, configuration),
                 hasRanges
                         ? Decoder.decode(sections.get(rangesIndex).getBytes(), CertifiedRanges::readFrom)
-                        : CertifiedRanges.EMPTY);
+                        : CertifiedRanges.EMPTY,
+                hasCutoffs ? new CertificateCutoffs(sections.get(cutoffsIndex)) : CertificateCutoffs.EMPTY,
+                hasReported
+                        ? Decoder.decode(sections.get(reportedIndex).getBytes(), MemberSet::readFrom)
+                        : MemberSet.EMPTY);
     }
 
     List<Section> toSections() {
@@ -129,6 +143,12 @@ record StateContents(
         }
         if (hasRanges()) {
             sections.add(new Section(ranges.encode()));
+        }
+        if (LedgerRule.CERTIFICATE_REVOCATION.isActiveIn(version)) {
+            sections.add(cutoffs.getSection());
+        }
+        if (LedgerRule.REPORTED_MEMBERS.isActiveIn(version)) {
+            sections.add(new Section(reported.encode()));
         }
         return sections;
     }
@@ -160,6 +180,11 @@ record StateContents(
             case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
             case LedgerUpgrade upgrade -> findUpgradeViolation(upgrade);
             case ClientRevocation revocation -> findRevocationViolation(revocation);
+            case CertificateRevocation revocation ->
+                LedgerRule.CERTIFICATE_REVOCATION.isActiveIn(version)
+                        ? cutoffs.findViolation(revocation, configurations.getNewest())
+                        : "shard " + origin.shard() + " is at ledger version " + version
+                                + ", which cannot revoke the certificates of operators and nodes";
             case CustodyCertificate certificate ->
                 ranges.findViolation(
                         certificate,
@@ -200,10 +225,10 @@ record StateContents(
             case LedgerUpgrade upgrade -> upgrade.verify(committee);
             case CustodyCertificate certificate -> certificate.verify(committee);
             case IndexCertificate certificate -> certificate.verify(committee);
-            case ClientRevocation revocation -> {
+            case Revocation revocation -> {
                 if (!revocation.isAuthentic(committee)) {
                     throw new VerificationException(
-                            "the revocation of " + revocation.client() + " has an invalid signature");
+                            "the revocation of " + revocation.describeTarget() + " has an invalid signature");
                 }
             }
         }
@@ -231,21 +256,44 @@ record StateContents(
                         reputation,
                         centrality,
                         clients,
-                        ranges);
+                        ranges,
+                        cutoffs,
+                        reported);
             case LedgerUpgrade upgrade -> withVersion(upgrade.version());
             case CustodyCertificate certificate -> withRanges(ranges.withCertificate(certificate));
             case IndexCertificate certificate -> withRanges(ranges.withCertificate(certificate));
             case ClientRevocation revocation ->
                 withClients(clients.withRevocation(revocation.client(), configurations.getEpoch()));
+            case CertificateRevocation revocation -> withCutoffs(cutoffs.withRevocation(revocation));
         };
     }
 
     StateContents withReputation(Reputation newReputation) {
-        return new StateContents(origin, version, configurations, anchors, newReputation, centrality, clients, ranges);
+        return new StateContents(
+                origin,
+                version,
+                configurations,
+                anchors,
+                newReputation,
+                centrality,
+                clients,
+                ranges,
+                cutoffs,
+                reported);
     }
 
     StateContents withClients(ClientRegistry newClients) {
-        return new StateContents(origin, version, configurations, anchors, reputation, centrality, newClients, ranges);
+        return new StateContents(
+                origin,
+                version,
+                configurations,
+                anchors,
+                reputation,
+                centrality,
+                newClients,
+                ranges,
+                cutoffs,
+                reported);
     }
 
     /** Starts the term of {@code leader} after {@code parent}. */
@@ -287,7 +335,45 @@ record StateContents(
     }
 
     private StateContents withRanges(CertifiedRanges newRanges) {
-        return new StateContents(origin, version, configurations, anchors, reputation, centrality, clients, newRanges);
+        return new StateContents(
+                origin,
+                version,
+                configurations,
+                anchors,
+                reputation,
+                centrality,
+                clients,
+                newRanges,
+                cutoffs,
+                reported);
+    }
+
+    private StateContents withCutoffs(CertificateCutoffs newCutoffs) {
+        return new StateContents(
+                origin,
+                version,
+                configurations,
+                anchors,
+                reputation,
+                centrality,
+                clients,
+                ranges,
+                newCutoffs,
+                reported);
+    }
+
+    private StateContents withReported(MemberSet newReported) {
+        return new StateContents(
+                origin,
+                version,
+                configurations,
+                anchors,
+                reputation,
+                centrality,
+                clients,
+                ranges,
+                cutoffs,
+                newReported);
     }
 
     private long getOpenWindow() {
@@ -295,12 +381,31 @@ record StateContents(
     }
 
     private StateContents withCentrality(Centrality newCentrality) {
-        return new StateContents(origin, version, configurations, anchors, reputation, newCentrality, clients, ranges);
+        return new StateContents(
+                origin,
+                version,
+                configurations,
+                anchors,
+                reputation,
+                newCentrality,
+                clients,
+                ranges,
+                cutoffs,
+                reported);
     }
 
     private StateContents withVersion(int newVersion) {
-        StateContents next =
-                new StateContents(origin, newVersion, configurations, anchors, reputation, centrality, clients, ranges);
+        StateContents next = new StateContents(
+                origin,
+                newVersion,
+                configurations,
+                anchors,
+                reputation,
+                centrality,
+                clients,
+                ranges,
+                cutoffs,
+                reported);
         return next.hasCentrality() && !hasCentrality()
                 ? next.withCentrality(centrality.withNewTenure(getOpenWindow()))
                 : next;
@@ -309,7 +414,12 @@ record StateContents(
     private StateContents withReport(Report report, Leadership leadership) {
         Configuration configuration = configurations.getNewest();
         StateContents next = withReputation(reputation.withReport(report, leadership, configuration))
-                .withCentrality(centrality.withReport(report));
+                .withCentrality(centrality.withReport(report))
+                .withReported(
+                        LedgerRule.REPORTED_MEMBERS.isActiveIn(version)
+                                        && report.observation().window() > 0
+                                ? reported.with(report.observer())
+                                : reported);
         int leader = leadership.leader();
         boolean settlesLeader = next.getOpenWindow() > getOpenWindow()
                 && isUnderEvaluation(leader)
@@ -327,10 +437,12 @@ record StateContents(
         Configuration next = extended.getNewest();
         Reputation updated = reputation;
         CertifiedRanges updatedRanges = ranges;
+        CertificateCutoffs updatedCutoffs = cutoffs;
         for (int member = 0; member < next.getMemberCount(); member++) {
             if (isReplaced(member, previous, next)) {
                 updated = updated.updateMember(member, _ -> MemberReputation.INITIAL);
                 updatedRanges = updatedRanges.withoutHolder(member);
+                updatedCutoffs = updatedCutoffs.withoutMember(member);
             }
         }
         return new StateContents(
@@ -341,7 +453,9 @@ record StateContents(
                 updated,
                 centrality,
                 clients.withConfiguration(previous, next),
-                updatedRanges);
+                updatedRanges,
+                updatedCutoffs,
+                reported);
     }
 
     /** Returns section 0: the newest configuration's hash and, unless it is the oldest, {@code version}. */

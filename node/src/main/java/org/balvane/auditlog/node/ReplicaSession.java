@@ -42,6 +42,7 @@ import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.mesh.SendConditions;
 import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,7 @@ final class ReplicaSession implements AutoCloseable {
     private final HistoryService history;
     private final UpgradeConsentFile consentFile;
     private int leader = -1;
+    private @Nullable RevokedCertificates revokedCertificates;
 
     /** Runs on the event loop. */
     private ReplicaSession(
@@ -96,7 +98,7 @@ final class ReplicaSession implements AutoCloseable {
                 stored);
         health = new ReplicaHealth(replica, context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
-                new ReplicaAdapter(replica, health, this::getHistoryStatus, host::runGuarded),
+                new ReplicaAdapter(replica, stored.intact(), health, this::getHistoryStatus, host::runGuarded),
                 store.getHistory(),
                 new ServiceHost(
                         settings.member(),
@@ -142,6 +144,7 @@ final class ReplicaSession implements AutoCloseable {
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
                                     session.replica.start();
+                                    session.enforceRevocations(session.replica.getCheckpointedState());
                                     dispatcher.getMesh().getConnectedPeers().forEach(session::onPeerConnected);
                                 });
                                 return session;
@@ -241,6 +244,15 @@ final class ReplicaSession implements AutoCloseable {
         }
     }
 
+    private void enforceRevocations(LedgerState state) {
+        RevokedCertificates current = new RevokedCertificates(
+                state.getCertificateCutoffs(), state.getConfigurations().getNewest());
+        if (!current.equals(revokedCertificates)) {
+            revokedCertificates = current;
+            context.endpoint().setRevokedCertificates(current);
+        }
+    }
+
     private static LogStore openStore(NodeContext context, EventLoopHost host) throws IOException {
         NodeSettings settings = context.files().getSettings();
         return LogStore.open(
@@ -272,6 +284,7 @@ final class ReplicaSession implements AutoCloseable {
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             health.recordCheckpoint();
+            enforceRevocations(state);
             service.onCheckpoint(blocks, certified);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
             dispatcher

@@ -21,6 +21,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.RetainedHeaders;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public final class LogStore implements Closeable {
 
     static final int MAX_SEGMENT_BLOCK_COUNT = 16 * 1024;
 
-    /** Checkpoints that add no entries are stored only this often. */
+    /** Checkpoints that add no entry or revocation are stored only this often. */
     static final int CHECKPOINT_INTERVAL_BLOCKS = 64;
 
     /** These bound the blocks that a restart replays. */
@@ -236,6 +237,7 @@ public final class LogStore implements Closeable {
         } else if (header.height() >= nextSnapshotHeight || segment.getLength() >= nextSnapshotLength) {
             storeSnapshot(snapshot.get());
         } else if (segment.getEntryCount() > previousEntryCount
+                || blocks.stream().anyMatch(LogStore::holdsRevocation)
                 || header.height() >= storedCheckpointHeight + CHECKPOINT_INTERVAL_BLOCKS) {
             storeCheckpoint();
         }
@@ -278,6 +280,11 @@ public final class LogStore implements Closeable {
             throw new InterruptedIOException(
                     "interrupted while closing " + catalog.getLayout().directory());
         }
+    }
+
+    /** A restarted node enforces a revocation before it has recovered, so it needs that block's checkpoint. */
+    private static boolean holdsRevocation(Block block) {
+        return block.payload().records().stream().anyMatch(Revocation.class::isInstance);
     }
 
     private void restoreCommittedSnapshot(long height, Supplier<Snapshot> snapshot) {

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -54,6 +56,7 @@ public final class Endpoint implements AutoCloseable {
 
     private volatile int activeEpoch;
     private volatile boolean isClosed;
+    private BiPredicate<Identity, X509Certificate> isRevoked = (_, _) -> false;
 
     /**
      * Creates an endpoint on a loop of {@link Sockets#createEventLoops}; several endpoints may share a loop.
@@ -195,8 +198,13 @@ public final class Endpoint implements AutoCloseable {
     public synchronized void setEpochs(int newActiveEpoch, int peerEpoch) {
         activeEpoch = newActiveEpoch;
         tls.setTrustStore(new EpochTrust(configurations.getConfiguration(peerEpoch), configurations.getNewest()));
-        eventLoop.execute(
-                () -> forEachConnection(connection -> connection.getHandshake().reauthenticate(connection)));
+        eventLoop.execute(this::reauthenticateConnections);
+    }
+
+    /** Refuses the certificates that {@code newIsRevoked} selects, and closes their connections. Only the event loop may call it. */
+    public void setRevokedCertificates(BiPredicate<Identity, X509Certificate> newIsRevoked) {
+        isRevoked = newIsRevoked;
+        eventLoop.execute(this::reauthenticateConnections);
     }
 
     /** Presents a renewed certificate, which must have the same subject, in later handshakes. Connections stay open. */
@@ -236,6 +244,14 @@ public final class Endpoint implements AutoCloseable {
         return tls.getTrustStore();
     }
 
+    void checkNotRevoked(Identity identity, X509Certificate certificate) throws CertificateException {
+        if (isRevoked.test(identity, certificate)) {
+            throw new CertificateException(
+                    "certificate " + certificate.getSubjectX500Principal().getName() + " of "
+                            + certificate.getNotBefore().toInstant() + " is revoked");
+        }
+    }
+
     ReassemblyBudget getNodeBudget() {
         return nodeBudget;
     }
@@ -253,6 +269,10 @@ public final class Endpoint implements AutoCloseable {
 
     void removeConnection(Connection connection) {
         connections.remove(connection);
+    }
+
+    private void reauthenticateConnections() {
+        forEachConnection(connection -> connection.getHandshake().reauthenticate(connection));
     }
 
     private void closeSockets() {

@@ -39,6 +39,7 @@ abstract class Handshake {
         certificate = peerCertificate;
         try {
             peer = endpoint.getTrustStore().authenticate(peerCertificate);
+            endpoint.checkNotRevoked(peer, peerCertificate);
             onAuthenticated(connection);
         } catch (CertificateException | RejectedConnectionException e) {
             connection.close(new RejectedConnectionException(String.valueOf(e.getMessage())));
@@ -61,6 +62,9 @@ abstract class Handshake {
             if (certificate != null
                     && !trust.authenticate(certificate, peerEpoch).equals(peer)) {
                 throw new RejectedConnectionException("the configuration has changed the identity of " + peer);
+            }
+            if (certificate != null) {
+                endpoint.checkNotRevoked(getPeer(), certificate);
             }
         } catch (CertificateException e) {
             throw new RejectedConnectionException(String.valueOf(e.getMessage()));

@@ -25,6 +25,7 @@ public final class ShardLog {
     private static final int ANCHOR_TAG = 5;
     private static final int LEDGER_UPGRADE_TAG = 6;
     private static final int CLIENT_REVOCATION_TAG = 7;
+    private static final int CERTIFICATE_REVOCATION_TAG = 8;
     private static final int CUSTODY_CERTIFICATE_TAG = 9;
     private static final int INDEX_CERTIFICATE_TAG = 10;
     private static final int CANDIDACY_LENGTH = 22;
@@ -218,6 +219,7 @@ public final class ShardLog {
             }
             case LEDGER_UPGRADE_TAG -> applyUpgrade(input);
             case CLIENT_REVOCATION_TAG -> applyRevocation(input);
+            case CERTIFICATE_REVOCATION_TAG -> checkCertificateRevocation(input);
             case CUSTODY_CERTIFICATE_TAG, INDEX_CERTIFICATE_TAG -> {
                 ProofException.requireTrue(ledgerVersion >= 4, "a range certificate precedes ledger version 4");
                 (tag == CUSTODY_CERTIFICATE_TAG ? codedRanges : indexedRanges)
@@ -242,7 +244,18 @@ public final class ShardLog {
         int start = input.getPosition();
         int member = input.readU16();
         revokedClients.add((long) member << 32 | input.readU32());
-        byte[] message = Epoch.createMessage(11, genesisHash, input.copyFrom(start));
+        checkRevocationSignature(input, member, Epoch.createMessage(11, genesisHash, input.copyFrom(start)));
+    }
+
+    private void checkCertificateRevocation(Input input) {
+        ProofException.requireTrue(ledgerVersion >= 4, "a certificate revocation precedes ledger version 4");
+        int start = input.getPosition();
+        int member = input.readU16();
+        input.readSlice(Short.BYTES + Long.BYTES);
+        checkRevocationSignature(input, member, Epoch.createMessage(15, genesisHash, input.copyFrom(start)));
+    }
+
+    private void checkRevocationSignature(Input input, int member, byte[] message) {
         byte[] adminKey = epochs.getLast().getMember(member).adminKey();
         ProofException.requireTrue(Arrays.equals(input.readHash(), adminKey), "a revocation names another admin key");
         Epoch.verifySignature(adminKey, message, input.readSignature(), "a revocation");

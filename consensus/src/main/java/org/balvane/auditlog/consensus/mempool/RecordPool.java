@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ControlRecord;
@@ -32,7 +33,7 @@ public final class RecordPool {
      * The pool holds one record per slot, and owes the log nothing once it takes any record of that slot. Slots order the
      * records within a block.
      *
-     * @param sequence a report's window, a range's number, or the number of revocations that precede a revocation of {@code member}
+     * @param sequence a report's window, a range's number, or a number that grows with each revocation by {@code member}
      */
     private record Slot(int kind, long sequence, int member) {
         static final Comparator<Slot> ORDER = Comparator.comparingInt(Slot::kind)
@@ -57,6 +58,11 @@ public final class RecordPool {
                     new Slot(5, certificate.custody().range().number(), 0);
                 case IndexCertificate certificate ->
                     new Slot(6, certificate.range().number(), 0);
+                case CertificateRevocation revocation -> {
+                    int member = revocation.holder().member();
+                    int shardCount = state.getConfigurations().getNewest().shardCount();
+                    yield new Slot(7, state.getCertificateCutoffs().sumCutoffs(member, shardCount), member);
+                }
                 case Anchor _, Election _, ClientCertificate _ -> null;
             };
         }

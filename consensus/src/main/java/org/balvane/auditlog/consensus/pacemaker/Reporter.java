@@ -117,7 +117,9 @@ public final class Reporter {
         }
         if (context.canVote()
                 && !unreported.isEmpty()
-                && unreported.getFirst().dueMillis() <= context.getTimeMillis()) {
+                && unreported.getFirst().dueMillis() <= context.getTimeMillis()
+                // Recovery takes a disk without vote state for a lost one if its member has reported on a later window.
+                && (unreported.getFirst().window() == 0 || votes.hasDurableState())) {
             report(unreported.removeFirst().window());
         }
     }

@@ -50,7 +50,7 @@ public final class Recovery {
     private MemberSet answered = MemberSet.EMPTY;
     private MemberSet intactAnswered = MemberSet.EMPTY;
 
-    /** The peers whose answer had no checkpoint. Their disks may be blank, so they count only while no log is known. */
+    /** The peers whose answer had no checkpoint. A node with a blank disk sends none. */
     private MemberSet emptyAnswered = MemberSet.EMPTY;
 
     private long requestedMillis = Context.NEVER;
@@ -135,7 +135,6 @@ public final class Recovery {
     public void onRequest(int sender, RecoveryRequest request) {
         Peers.Peer peer = peers.get(sender);
         peer.recordBootId(request.bootId());
-        discountEmptyDisks();
         if (peers.tryServe(sender, status.estimateReplyBytes())) {
             context.send(
                     sender,
@@ -145,7 +144,7 @@ public final class Recovery {
                             status.createStatus(),
                             votes.get().proof(),
                             votes.get().lock(),
-                            head.get(),
+                            votes.isBlank() ? null : head.get(),
                             peer.newestPrepare));
         }
     }
@@ -174,10 +173,12 @@ public final class Recovery {
         }
         long now = context.getTimeMillis();
         locks.advance();
-        discountEmptyDisks();
+        discountRebuiltDisks();
         if (quorumMillis == Long.MAX_VALUE) {
-            if (getCountedPeers().size() + (votes.isIntact() ? 1 : 0) >= context.getQuorum()) {
-                votes.trustBlankDisk();
+            if (countAnswers() >= context.getQuorum()) {
+                if (head.getHeight() == 0) {
+                    votes.trustBlankDisk();
+                }
                 quorumMillis = now;
             } else if (now - requestedMillis >= timeouts.getRetransmissionMillis()) {
                 requestedMillis = now;
@@ -189,6 +190,7 @@ public final class Recovery {
         if (quorumMillis <= now
                 && (answered.equals(context.others) || now - quorumMillis >= timeouts.getRetransmissionMillis())
                 && isCaughtUp()) {
+            votes.trustBlankDisk();
             votes.allowWrites();
             if (votes.isSynced()) {
                 recoveredEpoch = context.getEpoch();
@@ -200,12 +202,22 @@ public final class Recovery {
         }
     }
 
-    /** A directory that was initialized for a new cluster proves nothing once the shard has a log: its machine may have been rebuilt. */
-    private void discountEmptyDisks() {
-        if (head.getHeight() > 0 && quorumMillis == Long.MAX_VALUE) {
+    /** A directory that was initialized for a new cluster is a lost disk if its member has reported: the machine was rebuilt. */
+    private void discountRebuiltDisks() {
+        MemberSet reported = tree.getRoot().getReportedMembers();
+        int previousCount = countAnswers();
+        if (votes.isBlank() && reported.contains(context.self)) {
             votes.distrustBlankDisk();
-            intactAnswered = intactAnswered.subtract(emptyAnswered);
+            markRolledBack("the disk was initialized for a new cluster, but this member has voted before");
         }
+        intactAnswered = intactAnswered.subtract(emptyAnswered.intersect(reported));
+        if (countAnswers() < Math.min(previousCount, context.getQuorum())) {
+            quorumMillis = Long.MAX_VALUE;
+        }
+    }
+
+    private int countAnswers() {
+        return getCountedPeers().size() + (votes.isIntact() ? 1 : 0);
     }
 
     private MemberSet getCountedPeers() {

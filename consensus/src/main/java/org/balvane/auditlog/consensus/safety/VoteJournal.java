@@ -18,6 +18,7 @@ public final class VoteJournal {
     /** The disk claims that this node has never taken part. Nothing is written until recovery has checked that. */
     private boolean blank;
 
+    private boolean hasDurableState;
     private boolean dirty;
     private boolean writing;
 
@@ -29,7 +30,8 @@ public final class VoteJournal {
         this.current = VoteState.decode(stored.voteState());
         this.durable = current;
         this.intact = stored.intact();
-        this.blank = intact && stored.voteState().length() == 0;
+        this.hasDurableState = stored.voteState().length() > 0;
+        this.blank = intact && !hasDurableState;
         this.writable = intact && !blank;
     }
 
@@ -71,15 +73,23 @@ public final class VoteJournal {
         return intact;
     }
 
-    /** Treats a blank disk as lost, because the shard has a log, for which this node may have voted. */
+    public boolean hasDurableState() {
+        return hasDurableState;
+    }
+
+    public boolean isBlank() {
+        return blank;
+    }
+
+    /** Treats a blank disk as lost. */
     public void distrustBlankDisk() {
-        intact &= !blank;
+        intact = false;
         blank = false;
     }
 
-    /** Accepts a blank disk as intact, because a quorum has no log. */
+    /** Accepts the disk as intact if it is blank. */
     public void trustBlankDisk() {
-        writable |= blank && intact;
+        writable |= blank;
         blank = false;
     }
 
@@ -128,6 +138,7 @@ public final class VoteJournal {
         writing = true;
         context.store.writeVoteState(written.encode(), context.trackWrite(() -> {
             durable = written;
+            hasDurableState = true;
             intact = true;
             writing = false;
         }));

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientRevocation;
@@ -286,6 +287,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
                 revocations.submitRevocation(session, requestId, revocation);
             case Request.GetRelease _ -> session.respond(requestId, upgrades.getReleaseStatus());
             case Request.SetUpgradeConsent(UpgradeConsent consent) -> upgrades.setConsent(session, requestId, consent);
+            case Request.SubmitCertificateRevocation(CertificateRevocation revocation) ->
+                revocations.submitRevocation(session, requestId, revocation);
             case Request.HandOver _ -> handOver(session, requestId);
             case Request.SubmitConfiguration(Bytes encoded) -> records.submitConfiguration(session, requestId, encoded);
             case Request.SubmitEvidence(Evidence evidence) -> records.submitEvidence(session, requestId, evidence);

@@ -40,6 +40,7 @@ final class FreshnessGate {
         CertifiedHeader stored = context.replica().getCheckpoint();
         // A reader that asks only for what its receipt covers needs no quorum, and so no recovery.
         if (freshness.confirm()
+                || !context.replica().wasDiskIntact()
                 || freshness.knownTreeSize() == 0
                 || stored == null
                 || stored.header().treeSize() < freshness.knownTreeSize()) {

@@ -27,16 +27,22 @@ import org.jspecify.annotations.Nullable;
 /** Presents a {@link Replica} to {@link ClientService}. */
 public final class ReplicaAdapter implements ServedReplica {
     private final Replica replica;
+    private final boolean wasDiskIntact;
     private final ReplicaHealth health;
     private final Supplier<Response.HistoryStatus> historyStatus;
     private final Executor guard;
 
     /** The {@code guard} runs each event at once, unless the replica has failed, and takes over its exceptions. */
     public ReplicaAdapter(
-            Replica replica, ReplicaHealth health, Supplier<Response.HistoryStatus> historyStatus, Executor guard) {
+            Replica replica,
+            boolean wasDiskIntact,
+            ReplicaHealth health,
+            Supplier<Response.HistoryStatus> historyStatus,
+            Executor guard) {
         this.historyStatus = historyStatus;
         this.health = health;
         this.replica = replica;
+        this.wasDiskIntact = wasDiskIntact;
         this.guard = guard;
     }
 
@@ -62,6 +68,11 @@ public final class ReplicaAdapter implements ServedReplica {
             case OVERLOADED -> RefusalReason.OVERLOADED;
             case UNAVAILABLE -> RefusalReason.UNAVAILABLE;
         };
+    }
+
+    @Override
+    public boolean wasDiskIntact() {
+        return wasDiskIntact;
     }
 
     @Override

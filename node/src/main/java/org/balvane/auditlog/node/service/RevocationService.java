@@ -1,8 +1,10 @@
 package org.balvane.auditlog.node.service;
 
+import java.time.Instant;
 import java.util.Set;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.ClientId;
-import org.balvane.auditlog.format.ClientRevocation;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Request;
@@ -24,10 +26,10 @@ final class RevocationService {
     }
 
     /** Bypasses {@link RecordAdmission}, whose one submission per member the client to be revoked could occupy. */
-    void submitRevocation(ClientSession session, long requestId, ClientRevocation revocation) {
+    void submitRevocation(ClientSession session, long requestId, Revocation revocation) {
         context.requireCheckpoint();
         LedgerState state = context.replica().getState();
-        if (state.isRevokedByMember(revocation.client())) {
+        if (state.isInEffect(revocation)) {
             session.respond(requestId, new Response.Accepted());
             return;
         }
@@ -108,14 +110,24 @@ final class RevocationService {
                 : null;
     }
 
-    private static ClientRevocation verifyRevocation(ClientRevocation revocation, LedgerState state) {
+    private static Revocation verifyRevocation(Revocation revocation, LedgerState state) {
+        if (revocation instanceof CertificateRevocation ofCertificates) {
+            Instant cutoff = Instant.ofEpochSecond(ofCertificates.cutoffSeconds());
+            if (cutoff.isAfter(Instant.now())) {
+                throw new RefusalException(
+                        RefusalReason.INVALID,
+                        "the cutoff is " + cutoff
+                                + ", so no certificate would be valid before then; correct the signer's clock");
+            }
+        }
         String violation = state.findViolation(revocation);
         if (violation != null) {
             throw new RefusalException(RefusalReason.INVALID, violation);
         }
         if (!state.isAuthentic(revocation)) {
             throw new RefusalException(
-                    RefusalReason.INVALID, "the revocation of " + revocation.client() + " has an invalid signature");
+                    RefusalReason.INVALID,
+                    "the revocation of " + revocation.describeTarget() + " has an invalid signature");
         }
         return revocation;
     }

@@ -24,6 +24,9 @@ public interface ServedReplica {
 
     boolean isRecovered();
 
+    /** Returns false if the replica started on a lost or restored disk, which may lack revocations. */
+    boolean wasDiskIntact();
+
     boolean isCongested();
 
     /** Returns null if the replica takes {@code bundle}, which the caller has verified. */

@@ -216,6 +216,21 @@ final class ClientServiceTest implements ConnectionHandler {
     }
 
     @Test
+    void nodeOnALostDiskAnswersNoReadUntilItHasRecovered() throws Exception {
+        replica.recovered = false;
+        replica.diskIntact = false;
+        Request read = new Request.Read(new Freshness(256, false), 0, 1, false);
+
+        sendRequest(read);
+        assertThat(((Response.Refusal) TestNetwork.takeNext(responses).message()).reason())
+                .isEqualTo(RefusalReason.RECOVERING);
+
+        replica.recovered = true;
+        sendRequest(read);
+        assertThat(TestNetwork.takeNext(responses).message()).isInstanceOf(Response.Page.class);
+    }
+
+    @Test
     void readerIsPacedOnlyWhileTheShardIsCongested() throws Exception {
         replica.congested = true;
         long startNanos = System.nanoTime();

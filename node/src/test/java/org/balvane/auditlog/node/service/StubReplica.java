@@ -23,6 +23,7 @@ final class StubReplica implements ServedReplica {
     final BlockingQueue<ControlRecord> submittedRecords = new LinkedBlockingQueue<>();
     volatile boolean congested;
     volatile boolean recovered = true;
+    volatile boolean diskIntact = true;
 
     private final TestChain chain;
 
@@ -43,6 +44,11 @@ final class StubReplica implements ServedReplica {
     @Override
     public boolean isRecovered() {
         return recovered;
+    }
+
+    @Override
+    public boolean wasDiskIntact() {
+        return diskIntact;
     }
 
     @Override

@@ -46,6 +46,7 @@ class RestoredDiskScenarioTest {
     @Test
     void lostDiskDoesNotCountANodeThatClaimsANewCluster() {
         Scenario scenario = Scenario.start(4);
+        scenario.runFor(5000);
         scenario.shard.wipeDisk(0);
         scenario.shard.replaceDisk(1, new DiskImage(scenario.settings, true));
         scenario.network.setFilter(
@@ -56,11 +57,24 @@ class RestoredDiskScenarioTest {
         assertThat(scenario.getStatus(0).recovered()).isFalse();
     }
 
+    @Test
+    void memberThatStartsLateForTheFirstTimeCompletesABareQuorum() {
+        Simulation simulation = new Simulation(Scenario.createSettings(4));
+        simulation.getShards().getFirst().crash(3);
+        Scenario scenario = new Scenario(simulation);
+        scenario.runFor(10_000);
+        scenario.shard.crash(0);
+        scenario.shard.start(3);
+
+        assertThat(scenario.waitForReceipt()).isLessThan(10_000);
+    }
+
     private static Scenario createScenario() {
         Settings settings = Scenario.createSettings(4);
         // A stale read would end the run before the fork.
         settings.readIntervalMillis = 1_000_000;
         Scenario scenario = new Scenario(settings);
+        scenario.runFor(5000);
         scenario.shard.crash(3);
         return scenario;
     }

@@ -3,6 +3,7 @@ package org.balvane.auditlog.transport.api;
 import java.util.List;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Decoder;
@@ -62,7 +63,11 @@ public sealed interface Request extends Encodable {
                     decoder -> new ListProducers(decoder.readU16(), decoder.readU16(), decoder.readU32()))
             .register(20, FindProducerKey.class, FindProducerKey::readFrom)
             .register(21, GetRelease.class, decoder -> new GetRelease())
-            .register(22, SetUpgradeConsent.class, decoder -> new SetUpgradeConsent(UpgradeConsent.readFrom(decoder)));
+            .register(22, SetUpgradeConsent.class, decoder -> new SetUpgradeConsent(UpgradeConsent.readFrom(decoder)))
+            .register(
+                    23,
+                    SubmitCertificateRevocation.class,
+                    decoder -> new SubmitCertificateRevocation(CertificateRevocation.readFrom(decoder)));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -283,6 +288,14 @@ public sealed interface Request extends Encodable {
 
     /** Offers a revocation to the shard. The answer is {@link Response.Accepted} only once the node's log holds it. */
     record SubmitRevocation(ClientRevocation revocation) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(revocation);
+        }
+    }
+
+    /** Like {@link SubmitRevocation}. A node of an older release closes the connection. */
+    record SubmitCertificateRevocation(CertificateRevocation revocation) implements Request {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(revocation);

@@ -19,6 +19,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateHolder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.transport.tls.Subject.Role;
@@ -94,11 +95,28 @@ public final class CertificateAuthority {
     /** Issues a certificate that ends when {@code adminKey} is rotated. */
     public Credentials issueClient(int clientNumber, PublicKey adminKey) {
         return issue(
-                new Subject(subject.owner(), Role.CLIENT, clientNumber), validity, credentials, List.of(), adminKey);
+                new Subject(subject.owner(), Role.CLIENT, clientNumber),
+                computeStart(),
+                validity,
+                credentials,
+                List.of(),
+                adminKey);
     }
 
     public Credentials issueOperator() {
         return issue(Role.OPERATOR, 0);
+    }
+
+    /**
+     * Issues a certificate for the operator or node {@code holder} whose validity starts after that of every one so far.
+     *
+     * @param previous the newest known one, which matters if the clock has been set back
+     */
+    public Credentials issueSuccessor(CertificateHolder holder, @Nullable Credentials previous) {
+        Subject successor = holder.number() == 0
+                ? new Subject(subject.owner(), Role.OPERATOR, 0)
+                : new Subject(subject.owner(), Role.NODE, holder.number() - 1);
+        return issue(successor, computeStartAfter(previous), validity, credentials, List.of(), null);
     }
 
     public Credentials issueAuditor() {
@@ -120,6 +138,7 @@ public final class CertificateAuthority {
         Collection<List<?>> names = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
         return issue(
                 oldSubject,
+                computeStartAfter(old),
                 validity,
                 credentials,
                 names.stream().map(name -> String.valueOf(name.get(1))).toList(),
@@ -128,7 +147,7 @@ public final class CertificateAuthority {
 
     /** Issues a certificate for ordinary TLS clients, which check that it names the host. */
     public Credentials issueServer(List<String> hosts) {
-        return issue(new Subject(subject.owner(), Role.NODE, 0), validity, credentials, hosts, null);
+        return issue(new Subject(subject.owner(), Role.NODE, 0), computeStart(), validity, credentials, hosts, null);
     }
 
     /** Returns the authority's certificate in PEM, without its key. */
@@ -142,7 +161,22 @@ public final class CertificateAuthority {
 
     /** Generates a key pair and certifies it; without an {@code issuer} the result is a self-signed authority. */
     static Credentials issue(Subject subject, Duration validity, @Nullable Credentials issuer) {
-        return issue(subject, validity, issuer, List.of(), null);
+        return issue(subject, computeStart(), validity, issuer, List.of(), null);
+    }
+
+    private static Instant computeStart() {
+        return Instant.now().minus(CLOCK_TOLERANCE);
+    }
+
+    /** Revocations order certificates by their start, in whole seconds. One that is not valid yet came from a wrong clock. */
+    private static Instant computeStartAfter(@Nullable Credentials previous) {
+        Instant start = computeStart();
+        if (previous != null
+                && previous.getStart().isAfter(start)
+                && previous.getStart().isBefore(Instant.now())) {
+            start = previous.getStart();
+        }
+        return start.plusSeconds(1);
     }
 
     private static GeneralName encodeHost(String host) {
@@ -151,6 +185,7 @@ public final class CertificateAuthority {
 
     private static Credentials issue(
             Subject subject,
+            Instant start,
             Duration validity,
             @Nullable Credentials issuer,
             List<String> hosts,
@@ -164,14 +199,13 @@ public final class CertificateAuthority {
                             ? new ECGenParameterSpec("secp256r1")
                             : new RSAKeyGenParameterSpec(2048, RSAKeyGenParameterSpec.F4));
             KeyPair keyPair = generator.generateKeyPair();
-            Instant now = Instant.now();
             X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                             issuer == null
                                     ? subject.toPrincipal()
                                     : issuer.certificate().getSubjectX500Principal(),
                             new BigInteger(127, RANDOM),
-                            Date.from(now.minus(CLOCK_TOLERANCE)),
-                            Date.from(now.plus(validity)),
+                            Date.from(start),
+                            Date.from(Instant.now().plus(validity)),
                             subject.toPrincipal(),
                             keyPair.getPublic())
                     .addExtension(

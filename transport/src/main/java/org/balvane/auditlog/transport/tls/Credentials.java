@@ -62,6 +62,10 @@ public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
         }
     }
 
+    public Instant getStart() {
+        return certificate.getNotBefore().toInstant();
+    }
+
     public Instant getExpiry() {
         return certificate.getNotAfter().toInstant();
     }
