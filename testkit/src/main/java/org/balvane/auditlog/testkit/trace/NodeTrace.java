@@ -22,7 +22,9 @@ final class NodeTrace {
 
     NodeTrace(NodeId node, Path file, long startMicros, long endMicros) throws IOException {
         this.node = node;
-        for (String line : Files.readAllLines(file)) {
+        String text = Files.readString(file);
+        // The trace of a node that runs or was killed can end inside a line.
+        for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
             TraceEvent event = TraceEvent.parse(line);
             if (event.kind().equals(TraceEvent.RESOURCES)) {
                 if (startMicros <= event.micros() && event.micros() <= endMicros) {
