@@ -20,7 +20,7 @@ Commit 71dec37a with the tracer of `bin/testkit trace`, which times every eighth
 
 ## The table
 
-Times are ms, as p50 / p99. The limit is propagation alone: five hops, with the leaders and the skew of this run, each vote round waiting for the 31st node. The processors add at least 8 ms a block to it.
+Times are ms, as p50 / p99. The limit is propagation alone: five hops, with the leaders and the skew of this run, each vote round waiting for the 31st node.
 
 | An append | Limit | 150,000/s | 300,000/s |
 |---|---|---|---|
@@ -68,16 +68,16 @@ At 300,000/s the median node sent 304 Mbit/s, and took 0.54 core for 28 blocks a
 | Over 2 | 14 | 366 and 805 | 5 |
 
 1. **A slower machine, and no way back.** 29 of the 540 nodes fell over 2 s behind, and 26 stayed there for most of the minute. The worst lost 0.7 to 0.9 s a second, until they were two minutes behind. Most of the slowest twelve were on machines that lost
-   2 to 4 cores, but three were on machines that lost under one, and every one of them had half a core or more idle. So fetching blocks is slower than following them, although it could skip every vote.
+   2 to 4 cores, but four were on machines that lost under one, and every one of them had half a core or more idle. There, fetching blocks is slower than the load, although it needs no votes.
 2. **A backlog that drains slowly.** The p99 of 13 s is that of the two busiest members, on three machines that lost 2.1 to 4.1 cores. On the worst of them, the node of shard 7 kept up, and its forwarded bundles took a median of 0.4 to 1.5 s. A backlog of 15 s had built up before
    the forward during the warm-up, when 14,678 entries were refused, and needed 30 s more to drain. Whether the client's window or the forwarder held it was not traced.
-3. **One election,** in shard 10 during the warm-up, with the cause `CENSORSHIP`. No leader censored. The second-busiest member's node in that shard was 25 s behind at the time; whether it caused the suspicion was not traced.
+3. **One election,** in shard 10 during the warm-up, with the cause `CENSORSHIP`. No leader censored. The second-busiest member's node in that shard was about 15 s behind at the time; whether it caused the suspicion was not traced.
 
 ## What follows
 
-The guess before the run was that the median would be near the 160 ms of one shard on 45 machines, and that the hop to the leader would set the tail. The median is 2.2 times the limit, and the tail is 100 times.
+The median is 2.2 times the limit, and the tail is 100 times.
 
-- **Nodes mostly wait, and each wait for a core is on the path.** The first hop costs 10 ms above its propagation, and each vote round 14 to 21 ms. An event loop that runs 36% of the time waits for a core 28% of it, beside idle cores. It wakes for every packet,
-  so fewer wake-ups and one hop less should gain more than cheaper computing does. The disk is 7 of the 163 ms.
+- **Nodes mostly wait, and each wait for a core is on the path.** The first hop costs 10 ms above its propagation, and each vote round 14 to 20 ms. An event loop that runs 36% of the time waits for a core 28% of it, beside idle cores. Each wake-up
+  pays that wait, so fewer wake-ups and one hop less are the first things to try. The disk is 7 of the 163 ms.
 - **The tail is a few slow machines, and the quorum hides them only from the other members.** A member whose own machine is slow needs catch-up that is faster than the load, a window that reopens quickly, and appends that leave a lagging home node.
 - **The link is the next limit:** at 300,000/s three nodes send 910 of their machine's 1,100 Mbit/s.

@@ -1,8 +1,10 @@
 package org.balvane.auditlog.node;
 
+import java.util.List;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.node.relay.SiblingMessage;
 
 /**
@@ -21,6 +23,9 @@ public interface NodeDecorator {
     default boolean shouldDeliver(int sender, Message message) {
         return true;
     }
+
+    /** Is shown the blocks of each certified checkpoint, before their receipts are sent. */
+    default void observeCheckpoint(List<Block> blocks) {}
 
     /** Is shown each message from this member's nodes in other shards. */
     default void observeSiblingMessage(SiblingMessage message) {}

@@ -283,6 +283,7 @@ final class ReplicaSession implements AutoCloseable {
 
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+            context.decorator().observeCheckpoint(blocks);
             health.recordCheckpoint();
             enforceRevocations(state);
             service.onCheckpoint(blocks, certified);

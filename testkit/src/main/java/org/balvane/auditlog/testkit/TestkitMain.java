@@ -7,6 +7,7 @@ import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
 import org.balvane.auditlog.testkit.gateway.GatewayLoadCommand;
 import org.balvane.auditlog.testkit.simulator.SimulateCommand;
 import org.balvane.auditlog.testkit.simulator.sweep.SweepCommand;
+import org.balvane.auditlog.testkit.trace.TraceCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             GatewayLoadCommand.class,
             SimulateCommand.class,
             SweepCommand.class,
+            TraceCommand.class,
         })
 public final class TestkitMain {
     private TestkitMain() {}

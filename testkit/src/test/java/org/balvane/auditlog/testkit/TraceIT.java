@@ -21,7 +21,14 @@ final class TraceIT {
         }
 
         assertThat(Auditlog.runTestkit(
-                                "trace", "report", "--directory", directory, "--start-at", startSeconds, "--duration", 3600)
+                                "trace",
+                                "report",
+                                "--directory",
+                                directory,
+                                "--start-at",
+                                startSeconds,
+                                "--duration",
+                                3600)
                         .expectExitCode(0)
                         .output())
                 .containsPattern("All three \\| \\d+ / \\d+ \\| [1-9]")

@@ -3,11 +3,11 @@ package org.balvane.auditlog.testkit.trace;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -75,14 +75,16 @@ final class BlockTracer {
             case EarlyPrepare vote -> addContributor(vote.block().height(), Stage.PREPARE_QUORUM, sender, quorum);
             case Commit vote -> {
                 // A commit vote also counts for the block's ancestors.
-                for (long height : blocksByHeight.headMap(vote.block().height(), true).keySet()) {
+                for (long height :
+                        blocksByHeight.headMap(vote.block().height(), true).keySet()) {
                     if (sender == member) {
                         recordStage(height, Stage.COMMIT_SENT);
                     }
                     addContributor(height, Stage.COMMIT_QUORUM, sender, quorum);
                 }
             }
-            case CheckpointVote vote when sender == member ->
+            case CheckpointVote vote
+            when sender == member ->
                 blocksByHeight
                         .headMap(vote.checkpoint().height(), true)
                         .keySet()

@@ -37,10 +37,11 @@ final class StageReport {
 
     void print(PrintWriter output) {
         output.println("| Phase of an entry | p50 / p99, ms | Entries |\n|---|---|---|");
-        millisByPhase.forEach((phase, samples) ->
-                output.printf(Locale.ROOT, "| %s | %s | %d |%n", phase, samples.formatMedianAndP99(), samples.getCount()));
+        millisByPhase.forEach((phase, samples) -> output.printf(
+                Locale.ROOT, "| %s | %s | %d |%n", phase, samples.formatMedianAndP99(), samples.getCount()));
 
-        output.println("\n| Ms since the proposal, p50 / p99 of blocks | Half of the nodes | 90% | The last |\n|---|---|---|---|");
+        output.println(
+                "\n| Ms since the proposal, p50 / p99 of blocks | Half of the nodes | 90% | The last |\n|---|---|---|---|");
         millisByStage.forEach((stage, columns) ->
                 printRow(output, stage.name(), columns.stream().map(Samples::formatMedianAndP99)));
 
@@ -60,7 +61,10 @@ final class StageReport {
 
     private void printSlowestNodes(PrintWriter output) {
         output.println();
-        printRow(output, "The slowest nodes", Stream.concat(Stream.of("CHECKPOINTED"), ResourceCounters.LABELS.stream()));
+        printRow(
+                output,
+                "The slowest nodes",
+                Stream.concat(Stream.of("CHECKPOINTED"), ResourceCounters.LABELS.stream()));
         output.println("|---|---|" + "---|".repeat(ResourceCounters.LABELS.size()));
         checkpointMillisByNode.entrySet().stream()
                 .sorted(Comparator.comparingDouble(node -> -node.getValue().computeQuantile(0.9)))
@@ -71,12 +75,14 @@ final class StageReport {
                         Stream.concat(
                                 Stream.of(node.getValue().formatMedianAndP99()),
                                 IntStream.range(0, ResourceCounters.LABELS.size())
-                                        .mapToObj(index -> formatUsage(node.getKey().computeUsage(index))))));
+                                        .mapToObj(index ->
+                                                formatUsage(node.getKey().computeUsage(index))))));
     }
 
     private void addShard(List<NodeTrace> nodes) {
         NodeTrace leader = Collections.max(
-                nodes, Comparator.comparingInt(node -> node.getTimes(Stage.PROPOSED).size()));
+                nodes,
+                Comparator.comparingInt(node -> node.getTimes(Stage.PROPOSED).size()));
         Map<NodeTrace, Long> offsetsByNode = new HashMap<>();
         nodes.forEach(node -> offsetsByNode.put(node, node.estimateClockOffsetMicros(leader)));
         offsetsByNode.forEach((node, offsetMicros) -> addBundles(leader, node, offsetMicros));
@@ -95,7 +101,9 @@ final class StageReport {
                 double millis = (micros - offsetMicros - proposalMicros) / 1e3;
                 nodeMillis.add(millis);
                 if (stage == Stage.CHECKPOINTED) {
-                    checkpointMillisByNode.computeIfAbsent(node, _ -> new Samples()).add(millis);
+                    checkpointMillisByNode
+                            .computeIfAbsent(node, _ -> new Samples())
+                            .add(millis);
                 }
             }
         });
@@ -115,7 +123,10 @@ final class StageReport {
                 long entryCount = bundle.getLast();
                 addPhase("From the home node to the leader", receiveMicros - sendMicros + offsetMicros, entryCount);
                 addPhase("Until the leader sends its block", proposalMicros - receiveMicros, entryCount);
-                addPhase("Until the home node has the checkpoint", checkpointMicros - offsetMicros - proposalMicros, entryCount);
+                addPhase(
+                        "Until the home node has the checkpoint",
+                        checkpointMicros - offsetMicros - proposalMicros,
+                        entryCount);
                 addPhase("All three", checkpointMicros - sendMicros, entryCount);
             }
         });

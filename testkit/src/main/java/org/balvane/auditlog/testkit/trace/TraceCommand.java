@@ -27,8 +27,7 @@ public final class TraceCommand {
     @Command(name = "up", description = "Starts nodes that each write a trace.csv, and returns once they take appends.")
     void startNodes(
             @Option(names = "--directory", required = true, paramLabel = "D") Path directory,
-            @Option(names = "--host", paramLabel = "H", description = "Starts only the nodes of this host.")
-                    @Nullable
+            @Option(names = "--host", paramLabel = "H", description = "Starts only the nodes of this host.") @Nullable
                     String host)
             throws IOException, InterruptedException, TimeoutException {
         // The cluster is not closed, because that would kill its nodes.
