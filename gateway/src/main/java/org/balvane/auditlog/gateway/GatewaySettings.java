@@ -56,7 +56,7 @@ public record GatewaySettings(
             Map.entry("callers", List.of()),
             Map.entry("callers[]", Map.of("fhir_base", "")),
             Map.entry("files", List.of()),
-            Map.entry("files[]", Map.of("key_pointer", "", "fhir_base", "")));
+            Map.entry("files[]", Map.of("key_pointer", "", "fhir_base", "", "allow_network_file_system", false)));
 
     public record Http(String host, int port, boolean useTls, int maxConnections, int timeoutSeconds) {
         public Http {
@@ -108,7 +108,13 @@ public record GatewaySettings(
      * @param fhirBase as for a {@link Caller}
      */
     public record FileSource(
-            String name, String directory, String pattern, LogFormat format, String keyPointer, String fhirBase) {
+            String name,
+            String directory,
+            String pattern,
+            LogFormat format,
+            String keyPointer,
+            String fhirBase,
+            boolean allowNetworkFileSystem) {
         public FileSource {
             checkFhirBase("files", fhirBase);
             if (!keyPointer.isEmpty() && (format == LogFormat.CSVLOG || !keyPointer.startsWith("/"))) {
@@ -118,7 +124,7 @@ public record GatewaySettings(
         }
 
         public FileSource(String name, String directory, String pattern, LogFormat format) {
-            this(name, directory, pattern, format, "", "");
+            this(name, directory, pattern, format, "", "", false);
         }
 
         public RecordRouter createRouter() {

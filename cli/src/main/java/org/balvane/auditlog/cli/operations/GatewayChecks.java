@@ -46,6 +46,7 @@ final class GatewayChecks {
                 () -> ServiceAccountChecks.checkOwnership(files.getDataDirectory(), files.listInputPaths()));
         for (FileSource source : files.settings().files()) {
             report.run("files", () -> checkFiles(source));
+            report.run("append-only", () -> checkAppendOnly(source));
         }
         report.run("sources", this::checkRunningSources);
     }
@@ -66,6 +67,16 @@ final class GatewayChecks {
                     finding + ", but the gateway belongs to " + owner + "; run the check as that account");
         }
         return finding;
+    }
+
+    private String checkAppendOnly(FileSource source) throws IOException {
+        List<String> names = new SourceDirectory(files.file(), source).listTruncatableFiles();
+        if (!names.isEmpty()) {
+            throw new CheckReport.Warning(source.name() + ": a writer can truncate "
+                    + SourceDirectory.summarizeProblems(names)
+                    + " before the gateway has read a record; 'chattr +a' prevents that");
+        }
+        return source.name() + ": no file can be truncated";
     }
 
     private String checkRunningSources() throws IOException {

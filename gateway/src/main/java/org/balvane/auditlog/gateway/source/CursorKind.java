@@ -14,10 +14,11 @@ enum CursorKind {
     /** See {@link LegacyCursors}. Its name starts with the length of a source name, whose first byte is 0. */
     LEGACY_FILE,
     FILE,
+    /** Only earlier releases wrote these. See {@link LegacyCursors}. */
     FINGERPRINTS,
     WATCH,
     LAST_GAP,
-    /** See {@link ExcerptDetector}. */
+    /** See {@link RecordIndex}. */
     RECORD_HASH,
     /** Only releases before 0.5.0 wrote it. */
     CONTINUITY,

@@ -111,16 +111,12 @@ final class FileContent implements AutoCloseable {
 
     /** Returns a reader for which a torn CSV record and all lines of its successor are one record. */
     RecordReader openRecords(long offset, long line, long end) {
-        return openUnjoinedRecords(offset, line, end).setStartFinder(TornRecords::findLastCsvStart);
-    }
-
-    /** Returns a reader that ends a torn CSV record at the next newline, as earlier releases did for their fingerprints. */
-    RecordReader openUnjoinedRecords(long offset, long line, long end) {
         return new RecordReader(
-                openRange(offset, end),
-                format == LogFormat.CSVLOG ? RecordFormat.CSV : RecordFormat.LINES,
-                offset,
-                line);
+                        openRange(offset, end),
+                        format == LogFormat.CSVLOG ? RecordFormat.CSV : RecordFormat.LINES,
+                        offset,
+                        line)
+                .setStartFinder(TornRecords::findLastCsvStart);
     }
 
     /** Hashes the first bytes of the file, those before {@code offset} and those before {@code size}. */
@@ -139,6 +135,8 @@ final class FileContent implements AutoCloseable {
             MessageDigest digest = Hash.createDigest();
             openRecord(record).transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
             data = Bytes.wrap(digest.digest());
+        } else {
+            data = JsonArrayLines.removeTerminator(data);
         }
         return Hash.compute(data).word0() + record.offset();
     }

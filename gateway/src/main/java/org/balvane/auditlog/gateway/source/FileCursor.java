@@ -1,8 +1,8 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
@@ -10,13 +10,23 @@ import org.balvane.auditlog.format.Hash;
 
 /** What is stored about the content of one file. A file that is rewritten gets a new cursor. */
 final class FileCursor implements Encodable {
-    static final int MAX_HEAD_RECORD_COUNT = 8;
-
     /** A cursor outlives its content, so that a copy of the content, or a file that returns, is not saved again. */
     enum State {
         PRESENT,
         MISSING,
         REWRITTEN
+    }
+
+    /** Where the records of the file so far came from. See {@link RecordInheritance}. */
+    enum Origin {
+        UNDECIDED,
+        /** All were inherited by their timestamps. They are saved after all if the file diverges from its original. */
+        COPY,
+        /** Each read has begun with a record that was saved before. */
+        EXCERPT,
+        OWN,
+        /** An earlier release read them, and stored no {@code prefixHash}. */
+        UNHASHED
     }
 
     final long id;
@@ -42,14 +52,16 @@ final class FileCursor implements Encodable {
     long line = 1;
     /** See {@link FileContent#computeSampleHash}; meaningless while {@code size} is 0. */
     Hash sampleHash = Hash.ZERO;
-    /** The inode's change time when every record was last compared with its fingerprint. */
+    /** The inode's change time when the file was last compared with {@code prefixHash}. */
     long verifiedChangeNanos;
-    /** The records up to this position were saved under another cursor, and are only fingerprinted. */
+    /** The records up to this position were saved under another cursor, and are only indexed. */
     long inheritedEnd;
     /** Of the record at {@code offset} if it was saved without its newline, else 0. */
     long unterminatedFingerprint;
-    /** Of the first records, to find the files that may be copies of this one. */
-    final List<Long> headFingerprints = new ArrayList<>();
+    /** See {@link FilePrefix}; it covers the records before {@code offset}. */
+    long prefixHash;
+
+    Origin origin = Origin.UNDECIDED;
 
     FileCursor(long inode) {
         this.id = ThreadLocalRandom.current().nextLong();
@@ -72,19 +84,34 @@ final class FileCursor implements Encodable {
         verifiedChangeNanos = decoder.readI64();
         inheritedEnd = decoder.readU64();
         unterminatedFingerprint = decoder.readI64();
-        while (decoder.getRemainingLength() > 0) {
-            headFingerprints.add(decoder.readI64());
+        if (decoder.getRemainingLength() % Long.BYTES == 0) {
+            // Up to 71dec37a, the fingerprints of the first records followed.
+            origin = isUnread() ? Origin.UNDECIDED : Origin.UNHASHED;
+        } else {
+            prefixHash = decoder.readI64();
+            origin = decoder.readEnum(Origin.class);
         }
     }
 
     /** Returns whether no record of the file is known to be saved. */
     boolean isUnread() {
-        return headFingerprints.isEmpty() && inheritedEnd == 0 && unterminatedFingerprint == 0;
+        return getSavedEnd() == 0 && unterminatedFingerprint == 0;
     }
 
-    /** Returns whether a record was saved under this cursor, and not only inherited. */
-    boolean hasOwnRecords() {
-        return inheritedEnd == 0 ? !isUnread() : offset > inheritedEnd;
+    boolean isInherited(InputRecord record) {
+        return record.offset() + record.length() <= inheritedEnd;
+    }
+
+    long getSavedEnd() {
+        return Math.max(offset, inheritedEnd);
+    }
+
+    FilePrefix getPrefix() {
+        return new FilePrefix(offset, prefixHash);
+    }
+
+    boolean hasSameSamples(FileContent content) throws IOException {
+        return size == 0 || content.computeSampleHash(offset, size).equals(sampleHash);
     }
 
     @Override
@@ -98,6 +125,6 @@ final class FileCursor implements Encodable {
                 .writeI64(timeMillis);
         encoder.writeI64(size).writeI64(offset).writeI64(line).write(sampleHash);
         encoder.writeI64(verifiedChangeNanos).writeI64(inheritedEnd).writeI64(unterminatedFingerprint);
-        headFingerprints.forEach(encoder::writeI64);
+        encoder.writeI64(prefixHash).writeEnum(origin);
     }
 }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,7 +53,6 @@ final class FileFollower {
     private final UnscannedFiles unscannedFiles;
     private final ScanHistory scanHistory;
     private final LegacyCursors legacyCursors;
-    private final CopyDetector copyDetector;
     /** One for each stored cursor. */
     private final List<FollowedFile> files = new ArrayList<>();
 
@@ -82,7 +82,6 @@ final class FileFollower {
         this.context = context;
         this.directoryWatcher = directoryWatcher;
         unscannedFiles = new UnscannedFiles(directory::isSourceName);
-        copyDetector = new CopyDetector(source.format());
         context.metrics().addSource(source.name());
         watch = new SourceWatch(context, source.name(), TYPE);
         scanHistory = new ScanHistory(context, source.name());
@@ -115,6 +114,9 @@ final class FileFollower {
             context.problems().setProblems(source.name(), TYPE, problems);
             if (batchCount < MAX_BATCH_COUNT_PER_POLL) {
                 Thread.sleep(POLL_INTERVAL);
+            } else {
+                // The spool does not bound batches of inherited records, which have only index rows.
+                context.spool().flush();
             }
         }
     }
@@ -179,7 +181,7 @@ final class FileFollower {
         deleteExpiredCursors();
     }
 
-    /** Returns null if the directory cannot be listed. */
+    /** Returns null if the directory cannot be listed, or must not be read yet. */
     private SourceDirectory.@Nullable Scan scanDirectory() throws InterruptedException {
         Set<String> names = new HashSet<>();
         Set<Long> inodes = new HashSet<>(legacyCursors.getInodes());
@@ -202,14 +204,13 @@ final class FileFollower {
                 scan = directory.scanFiles(watch.getFirstMillis(), _ -> true);
             }
             problems.addAll(scan.problemsByName().values());
+            Optional<String> upgradeProblem = legacyCursors.matchRotations(directory, scan.files(), files);
+            if (upgradeProblem.isPresent()) {
+                problems.add(upgradeProblem.get());
+                return null;
+            }
             directoryWatcher.deliverEvents();
             scanHistory.recordScan(scan, watch.recordWatching(), unscannedFiles.finishScan(scan));
-            if (!legacyCursors.getInodes().isEmpty()) {
-                legacyCursors.matchRotations(
-                        directory,
-                        scan.files(),
-                        files.stream().map(file -> file.getCursor().inode).collect(Collectors.toSet()));
-            }
             return scan;
         } catch (IOException e) {
             problems.add(SourceDirectory.describeError(directory.getPath(), e));
@@ -234,11 +235,11 @@ final class FileFollower {
                         return;
                     }
                 }
-                if (listing.isSelected() || legacyCursors.claimFile(listing)) {
+                if (listing.isSelected() || legacyCursors.hasCursor(listing)) {
                     FollowedFile file =
                             addFile(new FileCursor(listing.identity().inode()));
                     file.setListing(listing);
-                    file.markNew(listing);
+                    file.markNew();
                     file.storeCursor(file.createBatch()).submit();
                     listed.add(file);
                 }
@@ -312,19 +313,16 @@ final class FileFollower {
         if (spooler.hasBacklog()) {
             file.openContent().requireSplittable();
         }
-        if (spooler.hasBacklog() && !copyDetector.tryInherit(file, files)) {
-            return;
-        }
-        if (spooler.hasBacklog() && !file.equals(lastReadFile)) {
-            // ExcerptDetector reads the index rows of the other files.
+        if (!file.equals(lastReadFile)) {
+            // RecordInheritance reads the index rows of the other files.
             context.spool().flush();
             lastReadFile = file;
         }
-        while (hasRoom() && spooler.spoolNextBatch()) {
+        while (hasRoom() && spooler.spoolNextBatch(files)) {
             batchCount++;
         }
         if (hasRoom()) {
-            spooler.spoolTail(files, copyDetector);
+            spooler.spoolTail(files);
         }
         String problem = spooler.findLastingProblem();
         if (problem != null) {

@@ -7,7 +7,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A regular file as its directory showed it.
@@ -38,11 +37,6 @@ record FileListing(
             return new Identity((Long) Objects.requireNonNull(attributes.get("dev")), (Long)
                     Objects.requireNonNull(attributes.get("ino")));
         }
-    }
-
-    /** Returns the modification time if the creation time is unknown. */
-    long getCreatedMillis() {
-        return birthNanos == 0 ? modifiedTime.toMillis() : TimeUnit.NANOSECONDS.toMillis(birthNanos);
     }
 
     String getName() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
@@ -15,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One log file and its cursor. It notices when bytes that were seen before have changed. */
 final class FollowedFile {
-    /** How much of a changed file one poll compares with the fingerprints. */
+    /** How much of a changed file one poll compares with the hash of its records. */
     private static final long VERIFIED_BYTES_PER_POLL = 256 << 10;
 
     private final FileSource source;
     private final SourceContext context;
     private final Path directory;
     private final FileCursor cursor;
-    private final Fingerprints fingerprints;
+    private final RecordIndex index;
     private final RecordSpooler spooler;
     private final UnseenWrites unseenWrites;
     /** Null while the file is not in the directory. */
@@ -40,27 +41,25 @@ final class FollowedFile {
     private long unlistedGrowthMillis;
     /** Until a new cursor is first read to its end: since when its records may have been written. */
     private long unreadSinceMillis = Long.MAX_VALUE;
-    // The comparison wraps around the file until it has covered all of it since the last change.
-    private long verifiedOffset;
-    private long unverifiedLength;
+    /** The running comparison with the hash of the records, and the change time at its start. */
+    private @Nullable PrefixVerifier verifier;
+
+    private long verifierChangeNanos;
+    private boolean needsVerification;
 
     FollowedFile(FileSource source, SourceContext context, Path directory, FileCursor cursor) {
         this.source = source;
         this.context = context;
         this.directory = directory;
         this.cursor = cursor;
-        fingerprints = new Fingerprints(context.spool(), source.name(), cursor);
+        index = new RecordIndex(context.spool(), source.name(), cursor);
         observedChangeNanos = cursor.verifiedChangeNanos;
-        spooler = new RecordSpooler(source, context, this, cursor);
+        spooler = new RecordSpooler(source, context, this, cursor, index);
         unseenWrites = new UnseenWrites(context.inodeWatcher());
     }
 
     FileCursor getCursor() {
         return cursor;
-    }
-
-    Fingerprints getFingerprints() {
-        return fingerprints;
     }
 
     RecordSpooler getSpooler() {
@@ -97,6 +96,10 @@ final class FollowedFile {
         return modifiedTime;
     }
 
+    long getCreatedMillis() {
+        return cursor.birthNanos == 0 ? modifiedTime.toMillis() : TimeUnit.NANOSECONDS.toMillis(cursor.birthNanos);
+    }
+
     /** Returns when the file last grew or was in the directory. */
     long getActiveNanos() {
         return growthNanos - listedNanos > 0 ? growthNanos : listedNanos;
@@ -115,7 +118,7 @@ final class FollowedFile {
         if (successor == null || other.equals(this) || other.cursor.size == 0) {
             return false;
         }
-        return cursor.name.startsWith(successor.getName()) || successor.getCreatedMillis() >= getLastWriteMillis();
+        return cursor.name.startsWith(successor.getName()) || other.getCreatedMillis() >= getLastWriteMillis();
     }
 
     long getLastWriteMillis() {
@@ -138,7 +141,7 @@ final class FollowedFile {
             return true;
         }
         try (FileContent other = new FileContent(candidate, source.format())) {
-            return cursor.size > 0 && hasSameSamples(other);
+            return cursor.size > 0 && cursor.hasSameSamples(other);
         }
     }
 
@@ -154,9 +157,9 @@ final class FollowedFile {
         }
     }
 
-    /** Records that this file, whose first listing is {@code firstListing}, was written before its cursor was created. */
-    void markNew(FileListing firstListing) {
-        unreadSinceMillis = firstListing.getCreatedMillis();
+    /** Records that this file was written before its cursor was created. */
+    void markNew() {
+        unreadSinceMillis = getCreatedMillis();
     }
 
     FileContent openContent() throws IOException {
@@ -184,7 +187,7 @@ final class FollowedFile {
         }
     }
 
-    /** Takes note of growth. Returns false if bytes that were seen before, read or not, have changed. */
+    /** Takes note of growth. Returns false if bytes that were read have changed. */
     boolean observeContent() throws IOException, InterruptedException {
         long startMillis = System.currentTimeMillis();
         long changeNanos = listing == null ? observedChangeNanos : listing.changeNanos();
@@ -195,32 +198,23 @@ final class FollowedFile {
         boolean isTruncated = unseenWrites.detectTruncation(listing);
         if (content != null
                 || isChanged
-                || unverifiedLength > 0
+                || verifier != null
+                || needsVerification
+                || cursor.origin == FileCursor.Origin.UNHASHED
                 || (listing != null && listing.size() != cursor.size)) {
-            FileContent current = openContent();
-            long size = current.readSize();
-            if (size > cursor.size) {
-                if (!tryAdvance(cursor.offset, size)) {
-                    return false;
-                }
-                growthNanos = System.nanoTime();
-                if (listing == null) {
-                    unlistedGrowthMillis = System.currentTimeMillis();
-                }
-                storeCursor(createBatch()).submit();
-                isChanged = true;
-            } else if (size < cursor.size || !hasSameSamples(current)) {
-                return false;
-            } else if (spooler.detectOverwrittenTail(current)) {
-                growthNanos = System.nanoTime();
-            }
-            if (isChanged) {
-                observedChangeNanos = changeNanos;
-                unverifiedLength = cursor.offset;
-            }
-            if (!verifyRecords(current, isFirstObservation ? Long.MAX_VALUE : VERIFIED_BYTES_PER_POLL)) {
+            long previousSize = cursor.size;
+            if (unseenWrites.hasLostReadBytes() || !observeSize(openContent())) {
                 return false;
             }
+            if (cursor.origin == FileCursor.Origin.UNHASHED && !tryRewind(cursor.getSavedEnd())) {
+                return false;
+            }
+            observedChangeNanos = changeNanos;
+            needsVerification |= isChanged || cursor.size != previousSize;
+            if (!verifyRecords(isFirstObservation ? Long.MAX_VALUE : VERIFIED_BYTES_PER_POLL)) {
+                return false;
+            }
+            unseenWrites.setReadEnd(cursor.getSavedEnd());
         }
         if (isTruncated) {
             // A truncation can take two polls to be confirmed.
@@ -241,20 +235,77 @@ final class FollowedFile {
         return true;
     }
 
-    /** Moves the cursor, unless the file has changed since its samples were taken. */
-    boolean tryAdvance(long offset, long size) throws IOException {
-        // In this order, a rewrite at any moment fails this comparison or the next.
-        Hash sampleHash = openContent().computeSampleHash(offset, size);
-        if (!hasSameSamples(openContent())) {
-            return false;
+    /** Returns false if the samples of the file have changed, unless the records that were read are intact. */
+    private boolean observeSize(FileContent current) throws IOException, InterruptedException {
+        long size = current.readSize();
+        if (size == cursor.size && cursor.hasSameSamples(current)) {
+            if (spooler.detectOverwrittenTail(current)) {
+                growthNanos = System.nanoTime();
+            }
+            return true;
         }
-        cursor.offset = offset;
-        cursor.size = size;
-        cursor.sampleHash = sampleHash;
+        SourceBatch batch = createBatch();
+        if (size <= cursor.size || !tryAdvance(cursor.getPrefix(), size)) {
+            Hash sampleHash = current.computeSampleHash(cursor.offset, size);
+            // The hash must cover all saved records, and at least one.
+            if (cursor.offset < Math.max(1, cursor.inheritedEnd)
+                    || !new PrefixVerifier(cursor.getPrefix()).verifyNext(current, Long.MAX_VALUE)) {
+                return false;
+            }
+            addGap(batch, Cause.FILE_REWRITTEN, describeProgress() + "; only the others have changed");
+            cursor.size = size;
+            cursor.sampleHash = sampleHash;
+            spooler.resetScan();
+        }
+        growthNanos = System.nanoTime();
+        if (listing == null) {
+            unlistedGrowthMillis = System.currentTimeMillis();
+        }
+        storeCursor(batch).submit();
         return true;
     }
 
-    /** Retires this cursor, and returns the file under a new one that inherits the records before the first changed one. */
+    /** Moves the cursor to the end of {@code prefix}, unless the file has changed since its samples were taken. */
+    boolean tryAdvance(FilePrefix prefix, long size) throws IOException {
+        // In this order, a rewrite at any moment fails this comparison or the next.
+        Hash sampleHash = openContent().computeSampleHash(prefix.end(), size);
+        if (!cursor.hasSameSamples(openContent()) || unseenWrites.hasLostReadBytes()) {
+            return false;
+        }
+        cursor.offset = prefix.end();
+        cursor.prefixHash = prefix.hash();
+        cursor.size = size;
+        cursor.sampleHash = sampleHash;
+        unseenWrites.setReadEnd(cursor.getSavedEnd());
+        return true;
+    }
+
+    /** Reads the file from its start again, and saves the records after {@code inheritedEnd}, unless the file has changed. */
+    boolean tryRewind(long inheritedEnd) throws IOException, InterruptedException {
+        if (!tryAdvance(FilePrefix.EMPTY, cursor.size)) {
+            return false;
+        }
+        cursor.line = 1;
+        cursor.inheritedEnd = inheritedEnd;
+        cursor.origin = FileCursor.Origin.OWN;
+        spooler.resetScan();
+        storeCursor(createBatch()).submit();
+        return true;
+    }
+
+    /** Returns whether this file starts with the same bytes as {@code other}, or has changed since it was observed. */
+    boolean mayStartLike(FileContent other) throws IOException {
+        Bytes start = openContent().readRange(0, FileContent.SAMPLE_LENGTH);
+        Bytes otherStart = other.readRange(0, FileContent.SAMPLE_LENGTH);
+        return (start.length() > 0 && (start.startsWith(otherStart) || otherStart.startsWith(start)))
+                || unseenWrites.hasLostReadBytes()
+                || !cursor.hasSameSamples(openContent());
+    }
+
+    /**
+     * Retires this cursor, and returns the file under a new one. Equal bytes may have been written again, so that inherits the unchanged
+     * records only up to the last one with a timestamp.
+     */
     FollowedFile replaceRewritten() throws IOException, InterruptedException {
         FileContent current = openContent();
         FollowedFile successor = new FollowedFile(source, context, directory, new FileCursor(cursor.inode));
@@ -262,15 +313,17 @@ final class FollowedFile {
         successor.unreadSinceMillis = getGapStartMillis();
         successor.cursor.name = cursor.name;
         successor.setListing(listing);
-        var _ = successor.tryAdvance(0, current.readSize());
-        successor.cursor.inheritedEnd =
-                fingerprints.compareAll(current, successor.cursor.size).end();
+        var _ = successor.tryAdvance(FilePrefix.EMPTY, current.readSize());
+        context.spool().flush();
+        successor.cursor.inheritedEnd = successor.index.findRepetition(current).timestampEnd();
+        if (successor.cursor.inheritedEnd > 0) {
+            successor.cursor.origin = FileCursor.Origin.OWN;
+        }
         SourceBatch batch = createBatch();
         addGap(
                 batch,
                 Cause.FILE_REWRITTEN,
                 describeProgress() + "; continuing at byte " + successor.cursor.inheritedEnd);
-        successor.spooler.markRepeatsReported();
         content = null;
         unseenWrites.transferWatch(successor.unseenWrites);
         retireCursor(batch, FileCursor.State.REWRITTEN);
@@ -334,9 +387,7 @@ final class FollowedFile {
 
     void deleteCursor() throws InterruptedException {
         unseenWrites.stopWatching();
-        SourceBatch batch = createBatch();
-        fingerprints.deleteRows(batch);
-        batch.deleteCursor(encodeCursorName()).submit();
+        createBatch().deleteCursor(encodeCursorName()).submit();
     }
 
     SourceBatch createBatch() {
@@ -355,28 +406,24 @@ final class FollowedFile {
         return Math.min(cursor.timeMillis, unreadSinceMillis);
     }
 
-    private boolean verifyRecords(FileContent current, long maxLength) throws IOException, InterruptedException {
-        for (long remainingLength = maxLength; unverifiedLength > 0 && remainingLength > 0; ) {
-            Fingerprints.Match match = fingerprints.compareRange(current, cursor.size, verifiedOffset, remainingLength);
-            if (match.outcome() != Fingerprints.Outcome.EQUAL) {
-                return false;
-            }
-            boolean isAtEnd = match.end() - verifiedOffset < remainingLength;
-            long length = (isAtEnd ? cursor.offset : match.end()) - verifiedOffset;
-            verifiedOffset = isAtEnd ? 0 : match.end();
-            unverifiedLength -= length;
-            remainingLength -= length;
+    private boolean verifyRecords(long maxLength) throws IOException, InterruptedException {
+        if (verifier == null && needsVerification) {
+            verifier = new PrefixVerifier(cursor.getPrefix());
+            verifierChangeNanos = observedChangeNanos;
+            needsVerification = false;
         }
-        if (unverifiedLength <= 0 && cursor.verifiedChangeNanos != observedChangeNanos) {
-            cursor.verifiedChangeNanos = observedChangeNanos;
+        if (verifier == null) {
+            return true;
+        }
+        if (!verifier.verifyNext(openContent(), maxLength)) {
+            return false;
+        }
+        if (verifier.isFinished()) {
+            verifier = null;
+            cursor.verifiedChangeNanos = verifierChangeNanos;
             storeCursor(createBatch()).submit();
         }
         return true;
-    }
-
-    private boolean hasSameSamples(FileContent other) throws IOException {
-        return cursor.size == 0
-                || other.computeSampleHash(cursor.offset, cursor.size).equals(cursor.sampleHash);
     }
 
     private void retireCursor(SourceBatch batch, FileCursor.State state) {

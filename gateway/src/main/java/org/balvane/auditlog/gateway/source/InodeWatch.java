@@ -15,6 +15,8 @@ final class InodeWatch {
     private volatile boolean mayBeUnlinked;
     private volatile boolean isRemoved;
     private long sampledSize;
+    private long readEnd;
+    private boolean hasLostReadBytes;
 
     InodeWatch(int descriptor) {
         this.descriptor = descriptor;
@@ -70,7 +72,19 @@ final class InodeWatch {
         }
     }
 
+    /** Records that the file has had {@code end} bytes, which were read. */
+    synchronized void setReadEnd(long end) {
+        readEnd = end;
+    }
+
+    /** Returns whether a size sample was below the read end. That shows a truncation also if equal bytes were written again. */
+    synchronized boolean hasLostReadBytes() {
+        return hasLostReadBytes;
+    }
+
     synchronized void resetSamples() {
+        readEnd = 0;
+        hasLostReadBytes = false;
         sampledSize = 0;
         hasShrunk.set(false);
         hasUnsampledWrites.set(false);
@@ -86,6 +100,7 @@ final class InodeWatch {
             if (size < sampledSize) {
                 hasShrunk.set(true);
             }
+            hasLostReadBytes |= size < readEnd;
             sampledSize = size;
         } catch (IOException _) {
             // The follower has closed the file, or gets the same error at its next poll and reports it.

@@ -4,6 +4,8 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static org.balvane.auditlog.gateway.source.Libc.bindFunction;
+import static org.balvane.auditlog.gateway.source.Libc.invokeCall;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -12,8 +14,6 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,10 +66,6 @@ final class Inotify {
         }
     }
 
-    private interface Call {
-        long invoke() throws Throwable;
-    }
-
     private final MethodHandle addWatch =
             bindFunction("inotify_add_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT), ERRNO);
     private final MethodHandle removeWatch =
@@ -94,10 +90,7 @@ final class Inotify {
     /** Returns the watch descriptor of the inode at {@code path}, or nothing if {@code path} is missing or unreadable. */
     OptionalInt addWatch(Path path, int mask) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
-            // Unlike its string, the URI of a path keeps bytes that are not valid in the locale's encoding.
-            String escaped = path.toUri().getRawPath().replace("+", "%2B");
-            MemorySegment name = arena.allocateFrom(
-                    URLDecoder.decode(escaped, StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
+            MemorySegment name = Libc.encodePath(arena, path);
             int result = (int) invokeCall(() -> (int) addWatch.invokeExact(callState, descriptor, name, mask));
             if (result < 0 && (getErrno() == ENOSPC || getErrno() == ENOMEM)) {
                 throw new IOException(
@@ -150,23 +143,5 @@ final class Inotify {
 
     private int getErrno() {
         return callState.get(JAVA_INT, ERRNO_OFFSET);
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle bindFunction(String name, FunctionDescriptor signature, Linker.Option... options)
-            throws IOException {
-        Linker linker = Linker.nativeLinker();
-        MemorySegment address = linker.defaultLookup()
-                .find(name)
-                .orElseThrow(() -> new IOException("the C library has no function " + name + "; expected Linux"));
-        return linker.downcallHandle(address, signature, options);
-    }
-
-    private static long invokeCall(Call call) {
-        try {
-            return call.invoke();
-        } catch (Throwable e) {
-            throw new IllegalStateException("a call into the C library failed", e);
-        }
     }
 }

@@ -3,14 +3,14 @@ package org.balvane.auditlog.gateway.source;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
@@ -18,7 +18,7 @@ import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.jspecify.annotations.Nullable;
 
-/** Migrates the cursors of release 0.2.0, which have no fingerprints. Each is deleted in the write that replaces it. */
+/** Migrates the rows of earlier releases. A cursor of release 0.2.0 is deleted in the write that replaces it. */
 final class LegacyCursors {
     /** {@code headHash} covers the bytes before {@code offset}, up to 4 KiB. */
     private record Cursor(long offset, long line, Hash headHash) {}
@@ -26,12 +26,10 @@ final class LegacyCursors {
     private final SourceContext context;
     private final FileSource source;
     private final Map<Long, Cursor> cursorsByInode = new HashMap<>();
-    /** The rotated files of which release 0.2.0 read nothing, or that were written after the last one that it read. */
-    private final Set<FileListing.Identity> unreadFiles = new HashSet<>();
 
     private boolean hasMatchedRotations;
 
-    LegacyCursors(SourceContext context, FileSource source) {
+    LegacyCursors(SourceContext context, FileSource source) throws InterruptedException {
         this.context = context;
         this.source = source;
         CursorKind.scanPrefix(
@@ -39,6 +37,21 @@ final class LegacyCursors {
                 new Encoder().writeString(source.name()).toBytes(),
                 (name, value) -> cursorsByInode.put(
                         name.readI64(), new Cursor(value.readU64(), value.readU64(), value.readHash())));
+        deleteFingerprints();
+    }
+
+    /** Releases up to 71dec37a stored a fingerprint of each record, in one row per batch. */
+    private void deleteFingerprints() throws InterruptedException {
+        Bytes prefix = CursorKind.FINGERPRINTS.startName(source.name()).toBytes();
+        SourceBatch batch = new SourceBatch(context, source.name());
+        CursorKind.scanPrefix(
+                context.spool(),
+                prefix,
+                (name, _) -> batch.deleteCursor(new Encoder()
+                        .writeRaw(prefix)
+                        .writeRaw(name.readRaw(name.getRemainingLength()))
+                        .toBytes()));
+        batch.submit();
     }
 
     Set<Long> getInodes() {
@@ -46,58 +59,49 @@ final class LegacyCursors {
     }
 
     /**
-     * Finds the files that were rotated during the upgrade, once, before any cursor is migrated. A cursor whose inode no longer
-     * has its content passes to the copies of that content.
+     * Must succeed before any cursor is migrated. A cursor whose inode no longer has its content passes to a rotated copy of that content.
+     * Returns a problem if other rotated files are older than the upgrade: release 0.2.0 kept no sign of whether it had read them.
      *
      * @param listings oldest first
-     * @param followedInodes those that have a cursor in the current format
+     * @param files those that have a cursor in the current format
      */
-    void matchRotations(SourceDirectory directory, List<FileListing> listings, Set<Long> followedInodes)
+    Optional<String> matchRotations(SourceDirectory directory, List<FileListing> listings, List<FollowedFile> files)
             throws IOException, InterruptedException {
-        if (hasMatchedRotations || listings.isEmpty()) {
-            return;
+        if (hasMatchedRotations || cursorsByInode.isEmpty() || listings.isEmpty()) {
+            return Optional.empty();
         }
+        Set<Long> followedInodes =
+                files.stream().map(file -> file.getCursor().inode).collect(Collectors.toSet());
         Map<Long, Cursor> orphans = new HashMap<>(cursorsByInode);
-        Set<FileListing> readFiles = new HashSet<>();
-        List<FileListing> unknownFiles = new ArrayList<>();
+        List<FileListing> rotatedFiles = new ArrayList<>();
         for (FileListing listing : listings) {
             if (hasCursor(listing)) {
                 orphans.remove(listing.identity().inode());
-                readFiles.add(listing);
             } else if (!followedInodes.contains(listing.identity().inode())
-                    && directory.isSourceName(listing.path().getFileName())) {
-                unknownFiles.add(listing);
+                    && listing.size() > 0
+                    && directory.isRotatedName(listing.getName())) {
+                rotatedFiles.add(listing);
             }
         }
-        for (FileListing listing : unknownFiles) {
+        List<String> unmatchedNames = new ArrayList<>();
+        for (FileListing listing : rotatedFiles) {
             Cursor original = findOriginal(listing, orphans.values());
             if (original != null) {
+                orphans.values().remove(original);
                 copyCursor(original, listing);
-                readFiles.add(listing);
+            } else if (!listing.isSelected()) {
+                unmatchedNames.add(listing.getName());
             }
         }
-        Map<String, FileTime> lastReadTimes = new HashMap<>();
-        listings.stream()
-                .filter(readFiles::contains)
-                .forEach(listing ->
-                        lastReadTimes.put(directory.removeRotationSuffix(listing.getName()), listing.modifiedTime()));
-        for (FileListing listing : unknownFiles) {
-            FileTime lastReadTime = lastReadTimes.get(directory.removeRotationSuffix(listing.getName()));
-            Cursor cursor = cursorsByInode.get(listing.identity().inode());
-            if ((cursor != null && cursor.offset() == 0)
-                    || (lastReadTime != null && listing.modifiedTime().compareTo(lastReadTime) >= 0)) {
-                unreadFiles.add(listing.identity());
-            }
-        }
-        hasMatchedRotations = true;
+        hasMatchedRotations = unmatchedNames.isEmpty();
+        return hasMatchedRotations
+                ? Optional.empty()
+                : Optional.of("no file in " + directory.getPath()
+                        + " is read, because release 0.2.0 may not have saved " + unmatchedNames
+                        + "; move each out of the directory if it is saved, or else 'touch' it");
     }
 
-    /** Returns whether {@code listing} belongs to the source although its name and time do not select it. */
-    boolean claimFile(FileListing listing) throws IOException {
-        return unreadFiles.remove(listing.identity()) || hasCursor(listing);
-    }
-
-    private boolean hasCursor(FileListing listing) throws IOException {
+    boolean hasCursor(FileListing listing) throws IOException {
         if (!cursorsByInode.containsKey(listing.identity().inode()) || !Files.isReadable(listing.path())) {
             return false;
         }
@@ -123,6 +127,7 @@ final class LegacyCursors {
         FileContent content = file.openContent();
         if (hasCursor(content) && hasSameLineCount(content, cursor)) {
             file.getCursor().inheritedEnd = cursor.offset();
+            file.getCursor().origin = FileCursor.Origin.OWN;
         } else if (cursor.offset() > 0) {
             batch.addGap(
                     Cause.FILE_REWRITTEN,

@@ -2,7 +2,6 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.balvane.auditlog.client.input.InputRecord;
@@ -18,7 +17,7 @@ import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Moves the records of one file into the spool, each batch atomically with the cursor and the fingerprints. */
+/** Moves the records of one file into the spool, each batch atomically with the cursor and the index rows. */
 final class RecordSpooler {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     /** Stands for the envelope, which dominates the size of a short record. */
@@ -34,7 +33,8 @@ final class RecordSpooler {
     private final SourceContext context;
     private final FollowedFile file;
     private final FileCursor cursor;
-    private final ExcerptDetector excerptDetector;
+    private final RecordIndex index;
+    private final RecordInheritance inheritance;
     /** The size at which the file had no further terminated record. */
     private long scannedSize;
     /** The unterminated record that ends at {@code scannedSize}, until it is in the spool. */
@@ -46,18 +46,20 @@ final class RecordSpooler {
     /** Whether {@code tail} waits beyond its timeout. */
     private boolean isTailDeferred;
 
-    RecordSpooler(FileSource source, SourceContext context, FollowedFile file, FileCursor cursor) {
+    RecordSpooler(FileSource source, SourceContext context, FollowedFile file, FileCursor cursor, RecordIndex index) {
         this.source = source;
         this.context = context;
         this.file = file;
         this.cursor = cursor;
-        this.excerptDetector = new ExcerptDetector(context.spool(), source.name(), cursor);
+        this.index = index;
+        this.inheritance = new RecordInheritance(file, cursor, index);
         this.scannedSize = cursor.offset;
     }
 
-    /** Records that a gap entry says already that the next records may repeat saved ones. */
-    void markRepeatsReported() {
-        excerptDetector.markReported();
+    /** Forgets what was scanned after the cursor's offset. */
+    void resetScan() {
+        scannedSize = cursor.offset;
+        tail = null;
     }
 
     /** Returns whether the file may have terminated records that are not in the spool. */
@@ -104,52 +106,43 @@ final class RecordSpooler {
                 : null;
     }
 
-    /** Spools the next batch of terminated records, and returns whether there was one. */
-    boolean spoolNextBatch() throws IOException, InterruptedException {
-        return hasBacklog() && spoolTerminated(file.openContent());
+    /** Spools the next batch of terminated records, and returns whether there was one. {@code files} are all of the source. */
+    boolean spoolNextBatch(List<FollowedFile> files) throws IOException, InterruptedException {
+        return hasBacklog() && inheritance.tryInherit(files) && spoolTerminated(file.openContent());
     }
 
     /**
      * Spools a last record that has waited long enough for its newline. If its format shows that it is incomplete, it also
-     * waits until one of {@code others} supersedes the file. The cursor stays before the record, so that it is saved whole if
+     * waits until one of {@code files} supersedes the file. The cursor stays before the record, so that it is saved whole if
      * its writer does continue.
      */
-    void spoolTail(List<FollowedFile> others, CopyDetector copyDetector) throws IOException, InterruptedException {
+    void spoolTail(List<FollowedFile> files) throws IOException, InterruptedException {
         InputRecord record = tail;
-        if (record == null || hasBacklog() || file.getQuietTime().compareTo(getTimeout(record)) < 0) {
+        if (record == null
+                || file.getQuietTime().compareTo(getTimeout(record)) < 0
+                || !inheritance.tryInherit(files)
+                || hasBacklog()) {
             return;
         }
         FileContent content = file.openContent();
         SourceBatch batch = file.createBatch();
-        CopyDetector.TailState state = copyDetector.classifyTail(file, record, others);
-        if (state == CopyDetector.TailState.PENDING) {
-            return;
-        }
         long fingerprint = content.computeFingerprint(record);
         Bytes data = record.data();
         boolean isPadding = writtenTail == null && data != null && !TornRecords.hasHole(data);
-        if (state == CopyDetector.TailState.ASSUMED_SAVED) {
-            file.addGap(
-                    batch,
-                    Cause.ASSUMED_DUPLICATE,
-                    "line " + record.line() + " was saved from the file that replaced it");
-        } else if (state != CopyDetector.TailState.SAVED && !isPadding) {
+        if (!cursor.isInherited(record) && !isPadding) {
             boolean isIncomplete =
                     writtenTail != null && writtenTail.data() != null && findProblem(writtenTail) != null;
-            isTailDeferred = isIncomplete && file.isListed() && others.stream().noneMatch(file::isSupersededBy);
+            isTailDeferred = isIncomplete && file.isListed() && files.stream().noneMatch(file::isSupersededBy);
             if (isTailDeferred) {
                 return;
             }
-            if (writtenTail != null) {
-                context.spool().flush();
-                excerptDetector.indexRecord(batch, record, fingerprint, true);
-            }
-            if (excerptDetector.finishBatch(cursor.size) || state == CopyDetector.TailState.POSSIBLY_SAVED) {
-                file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "line " + record.line());
-            }
-            addRecord(batch, content, record, cursor.unterminatedFingerprint != 0, isIncomplete);
+            // A copy or a replaced snapshot can end anywhere, and only JSON shows that a record is whole.
+            boolean mayBeCut = source.format() != LogFormat.JSONLOG
+                    && (!file.isListed() || cursor.inheritedEnd >= Math.max(1, record.offset()));
+            index.addRecord(batch, record, fingerprint, cursor.getPrefix().addRecord(fingerprint, cursor.size));
+            addRecord(batch, content, record, cursor.unterminatedFingerprint != 0, isIncomplete || mayBeCut);
         }
-        if (file.tryAdvance(cursor.offset, cursor.size)) {
+        if (file.tryAdvance(cursor.getPrefix(), cursor.size)) {
             cursor.unterminatedFingerprint = fingerprint;
             tail = null;
             file.storeCursor(batch).submit();
@@ -159,56 +152,49 @@ final class RecordSpooler {
     private boolean spoolTerminated(FileContent content) throws IOException, InterruptedException {
         RecordReader reader = content.openRecords(cursor.offset, cursor.line, cursor.size);
         SourceBatch batch = file.createBatch();
-        List<Long> fingerprints = new ArrayList<>();
+        FilePrefix prefix = cursor.getPrefix();
+        long line = cursor.line;
         long unterminatedFingerprint = cursor.unterminatedFingerprint;
-        long recordsEnd = 0;
         long byteCount = 0;
-        for (InputRecord record; byteCount < MAX_BATCH_BYTES && (record = reader.readTerminated()) != null; ) {
-            fingerprints.add(content.computeFingerprint(record));
-            recordsEnd = reader.getOffset();
-            excerptDetector.indexRecord(
-                    batch,
-                    record,
-                    fingerprints.getLast(),
-                    !isInherited(record) && fingerprints.getLast() != unterminatedFingerprint);
+        boolean wasInherited = false;
+        InputRecord record = reader.readTerminated();
+        // The batch ends with the inherited records, because RecordInheritance has not seen the later ones.
+        while (record != null && byteCount < MAX_BATCH_BYTES && (!wasInherited || cursor.isInherited(record))) {
+            long fingerprint = content.computeFingerprint(record);
+            prefix = prefix.addRecord(fingerprint, reader.getOffset());
+            line = reader.getLine();
+            index.addRecord(batch, record, fingerprint, prefix);
             int entryCount = 1;
-            if (!isInherited(record)) {
-                if (fingerprints.getLast() != unterminatedFingerprint) {
-                    entryCount = addRecord(batch, content, record, unterminatedFingerprint != 0, false);
-                }
+            wasInherited = cursor.isInherited(record);
+            if (!wasInherited && fingerprint != unterminatedFingerprint) {
+                entryCount = addRecord(batch, content, record, unterminatedFingerprint != 0, false);
+            }
+            if (!wasInherited || fingerprint == unterminatedFingerprint) {
                 unterminatedFingerprint = 0;
             }
             byteCount = Math.max(
                     batch.getByteCount(), byteCount + record.length() + (long) entryCount * RECORD_OVERHEAD_BYTES);
+            record = reader.readTerminated();
         }
-        long offset = reader.getOffset();
-        long line = reader.getLine();
-        boolean isAtEnd = byteCount < MAX_BATCH_BYTES;
+        boolean isAtEnd = record == null;
+        if (isAtEnd) {
+            // Empty lines may follow the last record.
+            prefix = new FilePrefix(reader.getOffset(), prefix.hash());
+            line = reader.getLine();
+        }
         InputRecord last = isAtEnd ? reader.readNext() : null;
         boolean isLastSaved =
-                last == null || isInherited(last) || content.computeFingerprint(last) == unterminatedFingerprint;
+                last == null || cursor.isInherited(last) || content.computeFingerprint(last) == unterminatedFingerprint;
         InputRecord writtenLast = last == null ? null : removeTrailingZeros(content, last);
-        if (!file.tryAdvance(offset, cursor.size)) {
+        if (!file.tryAdvance(prefix, cursor.size)) {
             return false;
-        }
-        if (recordsEnd > cursor.inheritedEnd && excerptDetector.finishBatch(recordsEnd)) {
-            file.addGap(
-                    batch,
-                    Cause.POSSIBLE_DUPLICATE,
-                    "records from line " + cursor.line + " on equal saved ones of another file");
         }
         cursor.line = line;
         cursor.unterminatedFingerprint = unterminatedFingerprint;
-        scannedSize = isAtEnd ? cursor.size : offset;
+        scannedSize = isAtEnd ? cursor.size : prefix.end();
         tail = isLastSaved ? null : last;
         writtenTail = writtenLast;
         isTailDeferred = false;
-        if (!fingerprints.isEmpty()) {
-            int headCount =
-                    Math.min(fingerprints.size(), FileCursor.MAX_HEAD_RECORD_COUNT - cursor.headFingerprints.size());
-            cursor.headFingerprints.addAll(fingerprints.subList(0, headCount));
-            file.getFingerprints().addRow(batch, recordsEnd, fingerprints);
-        }
         file.storeCursor(batch).submit();
         return true;
     }
@@ -230,8 +216,12 @@ final class RecordSpooler {
 
     /** Returns the number of entries. A malformed record is still evidence, so it is reported and kept. */
     private int addRecord(
-            SourceBatch batch, FileContent content, InputRecord record, boolean isStartSaved, boolean isIncomplete)
+            SourceBatch batch, FileContent content, InputRecord line, boolean isStartSaved, boolean isIncomplete)
             throws IOException, InterruptedException {
+        InputRecord record = extractRecord(line);
+        if (record == null) {
+            return 0;
+        }
         if (isStartSaved || record.offset() < cursor.inheritedEnd) {
             file.addGap(batch, Cause.RECORD_CONTINUED, "line " + record.line());
         }
@@ -275,12 +265,18 @@ final class RecordSpooler {
         return problem != null;
     }
 
-    private boolean isInherited(InputRecord record) {
-        return record.offset() + record.length() <= cursor.inheritedEnd;
+    /** Returns {@code line} without the syntax of a JSON array, or null if it has nothing else. */
+    private @Nullable InputRecord extractRecord(InputRecord line) {
+        if (source.format() != LogFormat.JSONLOG) {
+            return line;
+        }
+        return JsonArrayLines.isBracket(line) ? null : JsonArrayLines.extractElement(line);
     }
 
-    private Duration getTimeout(InputRecord record) {
+    private Duration getTimeout(InputRecord line) {
+        InputRecord record = extractRecord(line);
         boolean isJsonObject = source.format() == LogFormat.JSONLOG
+                && record != null
                 && findProblem(record) == null
                 && record.requireData().toUtf8().endsWith("}");
         return isJsonObject
@@ -288,15 +284,16 @@ final class RecordSpooler {
                 : context.newlineTimeout();
     }
 
-    private @Nullable String findProblem(InputRecord record) {
-        if (record.problem() == null && source.format() == LogFormat.JSONLOG) {
+    private @Nullable String findProblem(InputRecord line) {
+        InputRecord record = extractRecord(line);
+        if (record != null && record.problem() == null && source.format() == LogFormat.JSONLOG) {
             try {
                 JsonRecords.parse(record.requireData());
             } catch (FormatException e) {
                 return e.getMessage();
             }
         }
-        return record.problem();
+        return line.problem();
     }
 
     private String describeLocation(InputRecord record) {

@@ -37,7 +37,7 @@ final class ScanHistory {
         previous = scan;
     }
 
-    /** Fingerprints show neither a file that was created and deleted, nor a truncation to the size of {@code before}. */
+    /** Content shows neither a file that was created and deleted, nor a truncation to the size of {@code before}. */
     private static boolean mayHideRecords(SourceDirectory.Scan before, SourceDirectory.Scan after, boolean wasPaused) {
         Map<FileListing.Identity, FileListing> earlierListings =
                 before.files().stream().collect(Collectors.toMap(FileListing::identity, listing -> listing));

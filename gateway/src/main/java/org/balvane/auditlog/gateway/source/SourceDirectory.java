@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class SourceDirectory {
     /** A rotation number or date, as in app.log.1, app.log-20270108 or app.log20270108. */
     private static final Pattern ROTATION_SUFFIX = Pattern.compile("([._-][0-9]|[0-9]{8})[0-9._-]*");
+
+    /** The types whose files another host can change without an inotify event. */
+    private static final Pattern NETWORK_FILE_SYSTEM = Pattern.compile(
+            "nfs4?|cifs|smb3|9p|virtiofs|vboxsf|afs|ceph|glusterfs|lustre|gpfs|beegfs|gfs2|ocfs2|fuse(\\.(?!fuse-overlayfs).*)?");
 
     /**
      * @param files oldest first, with one name per file
@@ -37,6 +42,8 @@ public final class SourceDirectory {
     private final Path directory;
     private final FileSource source;
     private final PathMatcher pattern;
+    /** The directory whose file system was last accepted. */
+    private FileListing.@Nullable Identity checkedIdentity;
 
     public SourceDirectory(Path settingsFile, FileSource source) {
         this.directory = settingsFile.resolveSibling(source.directory());
@@ -63,6 +70,27 @@ public final class SourceDirectory {
         return scan.files().size();
     }
 
+    /** Returns the names of the matching files that a writer can truncate. */
+    public List<String> listTruncatableFiles() throws IOException {
+        List<String> names = new ArrayList<>();
+        for (FileListing listing : scanFiles(Long.MAX_VALUE, _ -> false).files()) {
+            if (listing.isSelected() && !Libc.isAppendOnly(listing.path())) {
+                names.add(listing.getName());
+            }
+        }
+        return names;
+    }
+
+    /** Throws if {@code type} is that of a network file system, and the source does not allow one. */
+    void checkFileSystem(String type) throws IOException {
+        if (!source.allowNetworkFileSystem()
+                && NETWORK_FILE_SYSTEM.matcher(type).matches()) {
+            throw new IOException(directory + " is on " + type
+                    + ", where records can be lost without a gap entry; run the gateway on the writer's host, or set"
+                    + " files.allow_network_file_system = true");
+        }
+    }
+
     public static String summarizeProblems(List<String> problems) {
         return problems.getFirst() + (problems.size() == 1 ? "" : " (and " + (problems.size() - 1) + " more)");
     }
@@ -76,19 +104,21 @@ public final class SourceDirectory {
         return pattern.matches(name) || isRotatedName(name.toString());
     }
 
-    /** Returns the shortest matching name of which {@code name} is a rotated form, or else {@code name}. That may end in a number too. */
-    String removeRotationSuffix(String name) {
+    /** Returns whether {@code name} is a matching name with a rotation suffix. The matching name may end in a number too. */
+    boolean isRotatedName(String name) {
         Matcher suffix = ROTATION_SUFFIX.matcher(name);
-        for (int length = 1; length < name.length(); length++) {
-            if (suffix.region(length, name.length()).matches() && pattern.matches(Path.of(name.substring(0, length)))) {
-                return name.substring(0, length);
-            }
-        }
-        return name;
+        return IntStream.range(1, name.length())
+                .anyMatch(length -> suffix.region(length, name.length()).matches()
+                        && pattern.matches(Path.of(name.substring(0, length))));
     }
 
-    private boolean isRotatedName(String name) {
-        return !removeRotationSuffix(name).equals(name);
+    /** Returns whether {@code name} is {@code original} with an insertion at its end or before an extension: app.log.1 or app-1.log. */
+    static boolean isDerivedName(String name, String original) {
+        return name.length() > original.length()
+                && IntStream.rangeClosed(1, original.length())
+                        .anyMatch(index -> (index == original.length() || original.charAt(index) == '.')
+                                && name.regionMatches(0, original, 0, index)
+                                && name.endsWith(original.substring(index)));
     }
 
     Path getPath() {
@@ -101,6 +131,11 @@ public final class SourceDirectory {
      */
     Scan scanFiles(long sinceMillis, Predicate<String> extraNames) throws IOException {
         long startMillis = System.currentTimeMillis();
+        FileListing.Identity identity = FileListing.Identity.read(directory);
+        if (!identity.equals(checkedIdentity)) {
+            checkFileSystem(Files.getFileStore(directory).type());
+            checkedIdentity = identity;
+        }
         // Without creation times, Java reports the modification time as both.
         BasicFileAttributes own = Files.readAttributes(directory, BasicFileAttributes.class);
         boolean hasBirthTimes = !own.creationTime().equals(own.lastModifiedTime());

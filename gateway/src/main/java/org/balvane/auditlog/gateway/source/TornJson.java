@@ -67,6 +67,11 @@ final class TornJson {
         return parts;
     }
 
+    static boolean isObject(Bytes line) {
+        String text = toCharacters(line);
+        return startsObject(text) && isValidJson(text);
+    }
+
     /** Returns whether {@code line} starts an object that it does not close. */
     static boolean isUnclosed(Bytes line) {
         String text = toCharacters(line);

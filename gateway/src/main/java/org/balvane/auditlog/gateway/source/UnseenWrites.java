@@ -73,6 +73,16 @@ final class UnseenWrites {
         return watch != null && watch.isRemoved();
     }
 
+    void setReadEnd(long end) {
+        if (watch != null) {
+            watch.setReadEnd(end);
+        }
+    }
+
+    boolean hasLostReadBytes() {
+        return watch != null && watch.hasLostReadBytes();
+    }
+
     void setContent(@Nullable FileContent content) {
         if (watch != null) {
             watch.setContent(content);

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,15 +79,6 @@ final class InodeWatcherTest {
                     .isFalse();
             assertThat(isSuspected(STALL, overflow)).as("after a stall").isTrue();
         }
-    }
-
-    /** See journal/unwatched-file-losses.md. */
-    @Test
-    @ExpectedFailure(message = "an overwritten append without a stall")
-    void suspectsAnOverwrittenAppendWithoutAStall() throws IOException {
-        assertThat(isSuspected(Duration.ofMillis(1), this::overwriteAnAppend))
-                .as("an overwritten append without a stall")
-                .isTrue();
     }
 
     private boolean isSuspected(Duration readInterval, FileChange change) throws IOException {

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
+import static org.balvane.auditlog.testkit.gateway.FollowedSource.createTimedRecords;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
 import java.io.IOException;
@@ -53,35 +54,19 @@ class AmbiguousFilesIT {
     }
 
     @Test
-    void savesRecordsOnceIfTheStartOfTheirFileIsRemoved() throws Exception {
-        List<String> records = createRecords("trimmed", 70);
+    void reportsTheRecordsOfAFileWhoseStartIsRemoved() throws Exception {
+        List<String> records = createTimedRecords("trimmed", 60);
         FollowedSource source = saveFile("lines", records.subList(0, 50));
 
         replaceFile(source, records.subList(30, 60));
-        gateway.expectSource(source, records.subList(0, 60), "assumed_duplicate");
 
-        Files.write(source.getFile("a.log"), records.subList(55, 70));
-        gateway.expectSource(source, records, "assumed_duplicate", "file_rewritten", "assumed_duplicate");
-    }
-
-    @Test
-    void comparesATrimmedFileWithItsNewestPredecessorAfterARestart() throws Exception {
-        List<String> records = createRecords("trimmed", 60);
-        FollowedSource source = saveFile("lines", records.subList(0, 50));
-        for (int first = 1; first < 10; first++) {
-            replaceFile(source, records.subList(first, first + 50));
-            gateway.expectEntries(source.name(), records.subList(0, first + 50));
-        }
-
-        gateway.kill();
-        replaceFile(source, records.subList(10, 60));
-
-        gateway.start().expectEntries(source.name(), records);
+        gateway.expectSource(
+                source, concatenateLists(records.subList(0, 50), records.subList(30, 60)), "possible_duplicate");
     }
 
     @Test
     void reportsAReplacementThatLacksTheSecondRecord() throws Exception {
-        List<String> records = createRecords("edited", 20);
+        List<String> records = createTimedRecords("edited", 20);
         FollowedSource source = saveFile("lines", records);
         List<String> edited = concatenateLists(records.subList(0, 1), records.subList(2, 20));
 
@@ -91,44 +76,48 @@ class AmbiguousFilesIT {
     }
 
     @Test
-    void savesNothingFromACopyThatPausesInsideARecord() throws Exception {
-        List<String> records = createRecords("copied", 50);
+    void savesOnlyAReportedFragmentOfACopyThatPausesInsideARecord() throws Exception {
+        List<String> records = createTimedRecords("copied", 50);
         FollowedSource source = saveFile("lines", records);
         String text = Files.readString(source.getFile("a.log"));
+        int cutIndex = text.indexOf(records.get(7)) + 40;
+        List<String> saved = concatenateLists(records, List.of(records.get(7).substring(0, 40)));
 
-        source.appendText("b.log", text.substring(0, 1000));
-        gateway.expectSource(source, records, "assumed_duplicate");
-        Thread.sleep(WRITER_PAUSE);
-        source.appendText("b.log", text.substring(1000) + "new\n");
+        source.appendText("b.log", text.substring(0, cutIndex));
+        gateway.expectSource(source, saved, "assumed_duplicate", "record_torn");
+        source.appendText("b.log", text.substring(cutIndex) + "new\n");
 
-        gateway.expectSource(
-                source, concatenateLists(records, List.of("new")), "assumed_duplicate", "assumed_duplicate");
+        gateway.expectEntries(source.name(), concatenateLists(saved, List.of("new")));
     }
 
     @Test
     void savesTheUnterminatedRecordOfAFileAndItsCopyOnce() throws Exception {
-        List<String> records = createRecords("copied", 5);
-        FollowedSource source = saveFile("lines", records);
+        List<String> records = createTimedRecords("copied", 6);
+        FollowedSource source = saveFile("lines", records.subList(0, 5));
 
-        Files.copy(source.appendText("a.log", "last"), source.getFile("b.log"));
+        Files.copy(source.appendText("a.log", records.getLast()), source.getFile("b.log"));
         Thread.sleep(WRITER_PAUSE);
 
-        gateway.expectSource(source, concatenateLists(records, List.of("last")), "assumed_duplicate");
+        gateway.expectSource(source, records, "assumed_duplicate", "assumed_duplicate");
     }
 
     @ParameterizedTest
     @CsvSource({"true", "false"})
-    void reportsACopyThatIsTooShortToBeCertain(boolean hasNewline) throws Exception {
+    void savesEqualFilesWithoutATimestamp(boolean hasNewline) throws Exception {
         FollowedSource source = pool.takeSource("lines");
+        List<String> records = createRecords("02:00:00 npi=1234567890", 3);
+        String text = String.join("\n", records) + (hasNewline ? "\n" : "");
+        source.appendText("monday.log", text);
+        gateway.expectEntries(source.name(), records);
 
-        Files.copy(source.appendText("a.log", hasNewline ? "one\n" : "one"), source.getFile("b.log"));
+        source.appendText("tuesday.log", text);
 
-        gateway.expectSource(source, List.of("one", "one"), "possible_duplicate");
+        gateway.expectSource(source, concatenateLists(records, records));
     }
 
     @Test
     void savesTheCopyOfOneJsonRecordOnce() throws Exception {
-        List<String> records = List.of("{\"message\":\"" + "x".repeat(100) + "\"}");
+        List<String> records = List.of("{\"time\":1799400000000}");
         FollowedSource source = saveFile("jsonlog", records);
 
         source.appendLines("b.log", records);
@@ -273,7 +262,7 @@ class AmbiguousFilesIT {
 
     @Test
     void reportsAnExcerptOfTwoFilesUnderANewName() throws Exception {
-        List<String> records = createRecords("excerpted", 40);
+        List<String> records = createTimedRecords("excerpted", 40);
         FollowedSource source = saveFile("lines", records.subList(0, 20));
         source.appendLines("b.log", records.subList(20, 40));
         gateway.expectSource(source, records);
@@ -285,38 +274,65 @@ class AmbiguousFilesIT {
     }
 
     @Test
-    void reportsAnExcerptAfterNewRecords() throws Exception {
-        List<String> records = createRecords("excerpted", 40);
-        FollowedSource source = saveFile("lines", records);
-        List<String> excerpt = concatenateLists(createRecords("title", 10), records.subList(5, 30));
+    void reportsNoRecurringLineOfFilesThatStartDifferently() throws Exception {
+        List<String> banner = List.of("Example Database", "Fri Jan  8 10:00:00 2027 +00:00", "ACTION : 'CONNECT'");
+        List<String> first = concatenateLists(List.of("Audit file 1"), banner);
+        List<String> second = concatenateLists(List.of("Audit file 2"), banner);
+        FollowedSource source = saveFile("lines", first);
 
-        source.appendLines("b.log", excerpt);
+        source.appendLines("b.log", second);
 
-        gateway.expectSource(source, concatenateLists(records, excerpt), "possible_duplicate");
+        gateway.expectSource(source, concatenateLists(first, second));
     }
 
     @Test
-    void reportsEachExcerptWithTimesButNoRecurringLine() throws Exception {
-        List<String> stackTrace = createRecords("  at", 10);
-        List<String> first = concatenateLists(createRecords("10:00:00", 40), stackTrace);
-        List<String> second = concatenateLists(createRecords("11:00:00", 40), stackTrace);
+    void savesAnAssumedCopyWholeOnceItDiffersFromItsOriginal() throws Exception {
+        List<String> shared = createTimedRecords("shared", 2);
+        List<String> first = concatenateLists(shared, List.of("first"));
         FollowedSource source = saveFile("lines", first);
-        source.appendLines("b.log", second);
-        List<String> saved = concatenateLists(first, second);
-        gateway.expectSource(source, saved);
-
-        source.appendLines("b.log", first.subList(7, 8));
-        saved.add(first.get(7));
-        gateway.expectSource(source, saved, "possible_duplicate");
-        source.appendText("b.log", "new\n");
-        saved.add("new");
-        gateway.expectSource(source, saved, "possible_duplicate");
-
+        source.appendLines("b.log", shared);
+        gateway.expectSource(source, first, "assumed_duplicate");
         gateway.kill();
-        Files.delete(source.getFile("a.log"));
-        source.appendLines("b.log", first.subList(9, 10));
-        saved.add(first.get(9));
-        gateway.start().expectSource(source, saved, "possible_duplicate", "file_missing", "possible_duplicate");
+
+        source.appendText("b.log", "second\n");
+
+        gateway.start().expectSource(source, concatenateLists(first, shared, List.of("second")), "assumed_duplicate");
+    }
+
+    @Test
+    void savesEqualRecordsThatAreWrittenAfterATruncation() throws Exception {
+        List<String> records = createRecords("recurring", 3);
+        FollowedSource source = saveFile("lines", records);
+
+        FollowedSource.truncateFile(source.getFile("a.log"), 0);
+        Thread.sleep(50);
+        source.appendLines("a.log", records);
+
+        gateway.expectSource(source, concatenateLists(records, records), "file_rewritten");
+    }
+
+    @Test
+    void savesAnEqualFileWithARotatedNameIfNothingIsTruncated() throws Exception {
+        List<String> records = createRecords("recurring", 3);
+        FollowedSource source = saveFile("lines", records);
+
+        source.appendLines("a.log.1", records);
+
+        gateway.expectSource(source, concatenateLists(records, records));
+    }
+
+    @Test
+    void savesEachElementOfAnOpenJsonArrayOnce() throws Exception {
+        FollowedSource source = pool.takeSource("jsonlog");
+        List<String> records = List.of("{\"id\": 0}", "{\"id\": 1}", "{\"id\": 2}");
+        source.appendText("a.log", "[\n" + records.getFirst());
+        gateway.expectSource(source, records.subList(0, 1));
+
+        source.appendText("a.log", ",\n" + records.get(1) + ",\n" + records.get(2) + "\n]\n");
+
+        gateway.expectSource(source, records);
+        assertThat(gateway.readMetric("source_problems_total{source=\"" + source.name() + "\"}"))
+                .isZero();
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
+import static org.balvane.auditlog.testkit.gateway.FollowedSource.createTimedRecords;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.truncateFile;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -115,7 +116,7 @@ class FollowedFilesIT {
     @Test
     void savesAFileThatIsRewrittenWithTheSameStart() throws Exception {
         FollowedSource source = pool.takeSource("lines");
-        List<String> header = createRecords("header", 50);
+        List<String> header = createTimedRecords("header", 50);
         List<String> first = concatenateLists(header, createRecords("old", 20));
         Path file = source.appendLines("a.log", first);
         gateway.expectEntries(source.name(), first);
@@ -128,7 +129,7 @@ class FollowedFilesIT {
     @Test
     void findsAChangeThatLeavesTheSizeAndBothEndsAsTheyWere() throws Exception {
         FollowedSource source = pool.takeSource("lines");
-        List<String> original = createRecords("old", 3000);
+        List<String> original = createTimedRecords("old", 3000);
         Path file = source.appendLines("a.log", original);
         gateway.expectEntries(source.name(), original);
 
@@ -343,7 +344,7 @@ class FollowedFilesIT {
     @Test
     void savesACopyOnceAndAFileWithTheSameHeaderWhole() throws Exception {
         FollowedSource source = pool.takeSource("lines");
-        List<String> first = createRecords("first", 20);
+        List<String> first = createTimedRecords("first", 20);
         Path file = source.appendLines("a.log", first);
         gateway.expectEntries(source.name(), first);
 
@@ -351,7 +352,7 @@ class FollowedFilesIT {
         Files.move(source.appendLines("temporary", extended), file, StandardCopyOption.ATOMIC_MOVE);
         gateway.expectSource(source, extended, "assumed_duplicate");
 
-        List<String> other = concatenateLists(first.subList(0, 10), createRecords("other", 20));
+        List<String> other = concatenateLists(first.subList(0, 10), createTimedRecords("other", 20));
         source.appendLines("b.log", other);
         gateway.expectSource(source, concatenateLists(extended, other), "assumed_duplicate");
     }

@@ -26,6 +26,10 @@ record FollowedSource(String name, Path directory, String pattern, String format
                 .toList();
     }
 
+    static List<String> createTimedRecords(String prefix, int count) {
+        return createRecords("2027-01-09T10:00:00Z " + prefix, count);
+    }
+
     @SafeVarargs
     static List<String> concatenateLists(List<String>... lists) {
         List<String> all = new ArrayList<>();
