@@ -188,12 +188,12 @@ public final class Replica {
         tree = new BlockTree(context, restoreState(config, snapshot), snapshot == null ? null : snapshot.certified());
         unloaded = stored;
         this.host = host;
-        progress = new ProgressTracker(context.getCommittee().getMemberCount(), context.self, context::getTimeMillis);
-        estimator = new NetworkEstimator(context.getCommittee().getMemberCount(), context.getQuorum(), config.bootId());
+        progress = new ProgressTracker(context::getOtherVoters, context::getTimeMillis);
+        estimator = new NetworkEstimator(context::getVoterCount, config.bootId());
         health = new HealthClock(context, progress);
         votes = new VoteJournal(context, stored);
         head = new CertifiedHead(context, tree, votes, health::getMillis);
-        window = new BlockWindow(context.getCommittee().getMemberCount(), context::getTimeMillis, estimator);
+        window = new BlockWindow(context::getVoterCount, context::getTimeMillis, estimator);
         peers = new Peers(context, progress, head, window);
         uplink = new Uplink(context, host, tree, peers, estimator, window);
         context.setOutlet(uplink::send);
@@ -350,7 +350,7 @@ public final class Replica {
     }
 
     public void onMessage(int sender, Message message) {
-        if (!context.others.contains(sender)) {
+        if (!context.getOtherVoters().contains(sender)) {
             return;
         }
         if (context.isMuted(sender)) {

@@ -53,9 +53,9 @@ public final class MeasuredNode {
                 host,
                 host);
         tree = new BlockTree(context, chain.getState(), null);
-        progress = new ProgressTracker(memberCount, 0, context::getTimeMillis);
-        estimator = new NetworkEstimator(memberCount, context.getQuorum(), BOOT_ID);
-        window = new BlockWindow(memberCount, context::getTimeMillis, estimator);
+        progress = new ProgressTracker(context::getOtherVoters, context::getTimeMillis);
+        estimator = new NetworkEstimator(context::getVoterCount, BOOT_ID);
+        window = new BlockWindow(context::getVoterCount, context::getTimeMillis, estimator);
         CertifiedHead head = new CertifiedHead(
                 context, tree, new VoteJournal(context, ScriptedShard.createEmptyState()), context::getTimeMillis);
         peers = new Peers(context, progress, head, window);
@@ -79,6 +79,6 @@ public final class MeasuredNode {
         for (int member : members) {
             estimator.recordHeartbeat(member, heartbeat, PacketCounts.NONE, host.getTimeMillis());
         }
-        estimator.update(context.others, 0);
+        estimator.update(context.getOtherVoters(), 0);
     }
 }

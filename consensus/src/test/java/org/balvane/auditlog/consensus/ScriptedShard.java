@@ -194,7 +194,7 @@ public final class ScriptedShard {
     }
 
     public int findCandidate(long term) {
-        return new LeaderRing(chain.getOrigin(), memberCount)
+        return new LeaderRing(chain.getOrigin(), MemberSet.ofAll(memberCount))
                 .getCandidate(chain.getState().getHeader(), term);
     }
 

@@ -6,8 +6,8 @@ public record Committee(Origin origin, Configuration configuration, SignatureVer
         return configuration.epoch();
     }
 
-    public int getMemberCount() {
-        return configuration.getMemberCount();
+    public MemberSet getVoters() {
+        return configuration.getVoters();
     }
 
     public int getQuorum() {
@@ -18,22 +18,31 @@ public record Committee(Origin origin, Configuration configuration, SignatureVer
         return configuration.getFaultLimit();
     }
 
-    public boolean hasMember(int member) {
-        return member >= 0 && member < getMemberCount();
+    public boolean hasSlot(int member) {
+        return member >= 0 && member < configuration.getSlotCount();
+    }
+
+    public boolean isVoter(int member) {
+        return configuration.isVoter(member);
+    }
+
+    /** Returns the index of the chunk that {@code origin} assigns to {@code relay}: its rank among the other voters. */
+    public int getChunkIndex(int relay, int origin) {
+        return getVoters().getRank(relay) - (relay < origin ? 0 : 1);
     }
 
     public boolean isSignedBy(int member, Bytes message, Signature signature) {
-        return hasMember(member)
+        return isVoter(member)
                 && verifier.verify(configuration.members().get(member).signingKey(), message, signature);
     }
 
     public boolean isVrfOutputOf(int member, Bytes input, VrfOutput output) {
-        return hasMember(member)
+        return isVoter(member)
                 && verifier.verifyVrf(configuration.members().get(member).signingKey(), input, output);
     }
 
     public boolean isSignedByAdmin(int member, Bytes message, Signature signature) {
-        return hasMember(member)
+        return hasSlot(member)
                 && verifier.verify(configuration.members().get(member).adminKey(), message, signature);
     }
 

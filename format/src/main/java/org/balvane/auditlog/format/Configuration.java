@@ -30,10 +30,14 @@ public record Configuration(
         FormatException.checkRange("member count", members.size(), Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
         FormatException.checkRange("auditor count", auditors.size(), 0, MAX_AUDITOR_COUNT);
         FormatException.checkRange("revoked client count", revokedClients.size(), 0, MAX_REVOKED_CLIENT_COUNT);
-        if (!extension.learners().isEmpty() || !extension.retired().isEmpty()) {
-            throw new FormatException("the configuration has learners " + extension.learners() + " and retired members "
-                    + extension.retired() + "; this release implements neither");
+        MemberSet nonVoters = extension.learners().union(extension.retired());
+        if (!extension.learners().intersect(extension.retired()).isEmpty()
+                || !nonVoters.subtract(MemberSet.ofAll(members.size())).isEmpty()) {
+            throw new FormatException("the learners are " + extension.learners() + " and the retired members "
+                    + extension.retired() + "; expected distinct member numbers below " + members.size());
         }
+        FormatException.checkRange(
+                "voter count", members.size() - nonVoters.size(), Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
         Set<Object> identifiers = new HashSet<>();
         for (Member member : members) {
             FormatException.checkRange(
@@ -108,14 +112,37 @@ public record Configuration(
         return members.size();
     }
 
-    /** Returns q = floor(2n/3) + 1. */
+    /** Returns the bound of the member numbers, which also covers learners and retired members. No threshold may depend on it. */
+    public int getSlotCount() {
+        return members.size();
+    }
+
+    /** Returns n. */
+    public int getVoterCount() {
+        return members.size()
+                - extension.learners().size()
+                - extension.retired().size();
+    }
+
     public int getQuorum() {
-        return 2 * members.size() / 3 + 1;
+        return computeQuorum(getVoterCount());
+    }
+
+    /** Returns q = floor(2n/3) + 1. */
+    public static int computeQuorum(int voterCount) {
+        return 2 * voterCount / 3 + 1;
     }
 
     /** Returns f = floor((n-1)/3). */
     public int getFaultLimit() {
-        return (members.size() - 1) / 3;
+        return (getVoterCount() - 1) / 3;
+    }
+
+    public boolean isVoter(int member) {
+        return member >= 0
+                && member < members.size()
+                && !extension.learners().contains(member)
+                && !extension.retired().contains(member);
     }
 
     /** Returns the bytes that members sign and that {@link #computeHash} covers. */

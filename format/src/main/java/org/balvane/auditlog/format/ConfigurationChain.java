@@ -44,6 +44,8 @@ public final class ConfigurationChain {
 
     public static ConfigurationChain fromGenesis(Configuration genesis, SignatureVerifier verifier) {
         FormatException.checkRange("genesis epoch", genesis.epoch(), 0, 0);
+        FormatException.checkRange(
+                "the voter count of genesis", genesis.getVoterCount(), genesis.getSlotCount(), genesis.getSlotCount());
         return new ConfigurationChain(genesis, genesis.computeHash(), List.of(), List.of(), verifier);
     }
 
@@ -53,12 +55,14 @@ public final class ConfigurationChain {
         if (next.epoch() != previous.epoch() + 1 || !next.previousHash().equals(newestHash)) {
             return "the configuration of epoch " + next.epoch() + " does not follow epoch " + previous.epoch();
         }
-        return next.shardCount() == previous.shardCount() && next.getMemberCount() == previous.getMemberCount()
+        return next.shardCount() == previous.shardCount()
+                        && next.getSlotCount() == previous.getSlotCount()
+                        && next.getVoters().equals(previous.getVoters())
                 ? null
-                : "the configuration of epoch " + next.epoch() + " changes the member count or shard count";
+                : "the configuration of epoch " + next.epoch() + " changes the member count, the voters or shard count";
     }
 
-    /** Returns this chain with one more epoch. The member and shard counts are fixed at genesis. */
+    /** Returns this chain with one more epoch. The voters and the shard count are fixed at genesis. */
     public ConfigurationChain extend(SignedConfiguration successor) throws VerificationException {
         Configuration previous = getNewest();
         Configuration next = successor.configuration();

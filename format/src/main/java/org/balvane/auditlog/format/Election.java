@@ -21,7 +21,7 @@ public record Election(
 
     public void verify(Committee committee) throws VerificationException {
         committee.verifyScope(committee.origin(), candidacy.epoch());
-        if (votes.size() < committee.getQuorum() || !committee.hasMember(candidacy.candidate())) {
+        if (votes.size() < committee.getQuorum() || !committee.isVoter(candidacy.candidate())) {
             throw new VerificationException("member " + candidacy.candidate() + " has " + votes.size()
                     + " term votes; expected at least " + committee.getQuorum());
         }

@@ -28,7 +28,15 @@ public final class LedgerVersion {
         return nonce.readRaw(NONCE_PREFIX.length()).equals(NONCE_PREFIX) ? checkSupported(nonce.readU16()) : OLDEST;
     }
 
+    public static String describeUnknownVersion(int version) {
+        return "ledger version " + version + " needs a newer release; " + Release.NAME + " implements versions up to "
+                + NEWEST;
+    }
+
     public static int checkSupported(int version) {
+        if (version > NEWEST) {
+            throw new FormatException(describeUnknownVersion(version));
+        }
         return FormatException.checkRange("the ledger version", version, OLDEST, NEWEST);
     }
 }

@@ -31,7 +31,11 @@ public record MemberSet(long low, long high) implements Encodable, Iterable<Inte
     }
 
     public static MemberSet ofAll(int memberCount) {
-        return select(memberCount, member -> true);
+        return new MemberSet(createMask(memberCount), createMask(memberCount - Long.SIZE));
+    }
+
+    private static long createMask(int bitCount) {
+        return bitCount >= Long.SIZE ? -1L : (1L << Math.max(0, bitCount)) - 1;
     }
 
     /** Parses a list such as {@code 0-8,12}. */
@@ -78,6 +82,25 @@ public record MemberSet(long low, long high) implements Encodable, Iterable<Inte
 
     public MemberSet subtract(MemberSet other) {
         return new MemberSet(low & ~other.low, high & ~other.high);
+    }
+
+    public MemberSet filter(IntPredicate predicate) {
+        return new MemberSet(filterWord(low, 0, predicate), filterWord(high, Long.SIZE, predicate));
+    }
+
+    private static long filterWord(long word, int firstMember, IntPredicate predicate) {
+        long selected = 0;
+        for (long bits = word; bits != 0; bits &= bits - 1) {
+            if (predicate.test(firstMember + Long.numberOfTrailingZeros(bits))) {
+                selected |= Long.lowestOneBit(bits);
+            }
+        }
+        return selected;
+    }
+
+    /** Returns how many of the members are below {@code member}. */
+    public int getRank(int member) {
+        return intersect(ofAll(member)).size();
     }
 
     public int size() {

@@ -55,7 +55,7 @@ public record MemberSignatures(MemberSet signers, List<Signature> signatures) im
         }
         int[] members = signers.toArray();
         for (int i = 0; i < members.length; i++) {
-            if (members[i] >= configuration.getMemberCount()
+            if (!configuration.isVoter(members[i])
                     || !verifier.verify(
                             getKey.apply(configuration.members().get(members[i])), message, signatures.get(i))) {
                 throw new VerificationException("the signature of member " + members[i] + " is invalid");

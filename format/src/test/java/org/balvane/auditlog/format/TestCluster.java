@@ -3,6 +3,7 @@ package org.balvane.auditlog.format;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Real keys and a genesis for tests. Addresses and TLS authorities are placeholders. */
 public final class TestCluster {
@@ -36,6 +37,11 @@ public final class TestCluster {
                     Collections.nCopies(shardCount, "127.0.0.1:" + (9000 + i))));
         }
         chain = ConfigurationChain.fromGenesis(new Configuration(0, nonce, shardCount, members, List.of(), List.of()));
+    }
+
+    /** Returns genesis with members that do not vote. No chain accepts it. */
+    public Configuration createConfigurationWith(MemberSet learners, MemberSet retired) {
+        return chain.getNewest().withExtension(new ConfigurationExtension(learners, retired, new TreeMap<>()));
     }
 
     /** Signs {@code message} with the signing keys of the first {@code signerCount} members. */

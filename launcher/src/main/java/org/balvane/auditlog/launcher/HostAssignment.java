@@ -64,8 +64,7 @@ public final class HostAssignment {
                 .orElseThrow();
         MemberSet members = group.getKey();
         List<String> hosts = group.getValue();
-        long nodeIndex =
-                (long) members.intersect(MemberSet.ofAll(node.member())).size() * shardCount + node.shard();
+        long nodeIndex = (long) members.getRank(node.member()) * shardCount + node.shard();
         int nodeCount = members.size() * shardCount;
         return hosts.get((int) (nodeIndex * Math.min(hosts.size(), nodeCount) / nodeCount));
     }

@@ -11,12 +11,17 @@ record Gate(MemberSet eligible, MemberSet banned) {
                     member.score().passing() ? Score.MAX_VALUE : member.score().value())
             .thenComparingLong(member -> -member.getSuspensionEndWindow());
 
-    /** Excludes the banned members and up to {@code faultLimit} failing ones, but keeps {@code faultLimit + 1} unbanned members. */
-    static Gate compute(List<MemberReputation> members, long window, int faultLimit, MemberSet exemptFromSuspension) {
+    /** Excludes the banned voters and up to {@code faultLimit} failing ones, but keeps {@code faultLimit + 1} unbanned members. */
+    static Gate compute(
+            List<MemberReputation> members,
+            MemberSet voters,
+            long window,
+            int faultLimit,
+            MemberSet exemptFromSuspension) {
         MemberSet eligible = MemberSet.EMPTY;
         MemberSet banned = MemberSet.EMPTY;
         List<Integer> failing = new ArrayList<>();
-        for (int member = 0; member < members.size(); member++) {
+        for (int member : voters.toArray()) {
             if (members.get(member).banned()) {
                 banned = banned.with(member);
                 continue;

@@ -7,29 +7,36 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
 
-/** The order in which the members of one shard become candidates. It is fixed at genesis, so no leader can bias it. */
+/** The order in which the members of one shard become candidates. It is fixed at genesis for every member number, so neither a leader nor a change of the voters can bias it. */
 public final class LeaderRing {
     private final List<Integer> members;
+    private final MemberSet voters;
 
     /** Orders the members by the SHA-256 of the origin and the member number. */
-    public LeaderRing(Origin origin, int memberCount) {
-        List<String> sortKeys = IntStream.range(0, memberCount)
+    public LeaderRing(Origin origin, MemberSet voters) {
+        this.voters = voters;
+        List<String> sortKeys = IntStream.range(0, Limits.MAX_MEMBER_COUNT)
                 .mapToObj(member -> Hash.compute(
                                 new Encoder().write(origin).writeU16(member).toBytes())
                         .toString())
                 .toList();
-        members = IntStream.range(0, memberCount)
+        members = IntStream.range(0, Limits.MAX_MEMBER_COUNT)
                 .boxed()
                 .sorted(Comparator.comparing(sortKeys::get))
                 .toList();
     }
 
+    public MemberSet getVoters() {
+        return voters;
+    }
+
     /**
      * Returns the candidate for {@code term}. The terms after {@code newestCheckpointed} go first to each eligible
-     * member once, starting after its leader, and then cycle over all unbanned members. After {@link Handover#ROLLBACK}
+     * member once, starting after its leader, and then cycle over all unbanned voters. After {@link Handover#ROLLBACK}
      * they start at its leader, so that an unverifiable claim cannot move the leadership.
      */
     public int getCandidate(BlockHeader newestCheckpointed, long term) {
@@ -40,9 +47,8 @@ public final class LeaderRing {
         MemberSet candidates = newestCheckpointed.summary().eligible();
         if (attemptIndex >= candidates.size()) {
             attemptIndex -= candidates.size();
-            MemberSet all = MemberSet.ofAll(members.size());
-            MemberSet unbanned = all.subtract(newestCheckpointed.summary().banned());
-            candidates = unbanned.isEmpty() ? all : unbanned;
+            MemberSet unbanned = voters.subtract(newestCheckpointed.summary().banned());
+            candidates = unbanned.isEmpty() ? voters : unbanned;
         }
         int leaderOffset = newestCheckpointed.handover() == Handover.ROLLBACK ? 0 : 1;
         int startIndex =

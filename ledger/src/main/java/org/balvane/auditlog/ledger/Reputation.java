@@ -16,22 +16,27 @@ import org.balvane.auditlog.format.Report;
 
 /** The scores, strikes and bans of one shard; docs/reputation.md states the rules. */
 record Reputation(ScoringWindows windows, List<MemberReputation> members, VerdictPolicy policy) implements Encodable {
-    static Reputation createInitial(int memberCount) {
+    static Reputation createInitial(int slotCount) {
         return new Reputation(
-                ScoringWindows.createInitial(memberCount),
-                Collections.nCopies(memberCount, MemberReputation.INITIAL),
+                ScoringWindows.createInitial(slotCount),
+                Collections.nCopies(slotCount, MemberReputation.INITIAL),
                 VerdictPolicy.INITIAL);
     }
 
-    static Reputation readFrom(Decoder decoder, int memberCount) {
+    static Reputation readFrom(Decoder decoder, int slotCount) {
         return new Reputation(
-                ScoringWindows.readFrom(decoder, memberCount),
-                decoder.readList("member", memberCount, MemberReputation::readFrom),
+                ScoringWindows.readFrom(decoder, slotCount),
+                decoder.readList("member", slotCount, MemberReputation::readFrom),
                 VerdictPolicy.readFrom(decoder));
     }
 
     Gate computeGate(Configuration configuration, MemberSet exemptFromSuspension) {
-        return Gate.compute(members, windows.openWindow(), configuration.getFaultLimit(), exemptFromSuspension);
+        return Gate.compute(
+                members,
+                configuration.getVoters(),
+                windows.openWindow(),
+                configuration.getFaultLimit(),
+                exemptFromSuspension);
     }
 
     /** Counts {@code report}. A verdict applies as soon as it has a majority, because no later report can overturn it. */
@@ -41,7 +46,7 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
         List<MemberReputation> judged = new ArrayList<>(members);
         for (int member = 0; member < members.size(); member++) {
             MemberReputation reputation = members.get(member);
-            Score score = tally.judgeMember(previous, member, reputation.score());
+            Score score = tally.judgeMember(previous, member, reputation.score(), configuration.getVoterCount());
             if (!score.equals(reputation.score())) {
                 judged.set(member, reputation.withScore(score));
             }
@@ -49,7 +54,8 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
         return new Reputation(
                 windows.withTally(report.observation(), tally, configuration),
                 judged,
-                policy.withTurnaround(tally.judgeTurnaround(previous, policy.turnaround())));
+                policy.withTurnaround(
+                        tally.judgeTurnaround(previous, policy.turnaround(), configuration.getVoterCount())));
     }
 
     /** Starts the term of {@code leader} after {@code parent}, whose leader gets a strike unless it handed over. */

@@ -7,6 +7,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
 import org.jspecify.annotations.Nullable;
@@ -21,25 +22,24 @@ record ScoringWindows(long openWindow, long timeMillis, List<WindowTally> tallie
         implements Encodable {
     private static final int TALLY_COUNT = 3;
 
-    static ScoringWindows createInitial(int memberCount) {
+    static ScoringWindows createInitial(int slotCount) {
         return new ScoringWindows(
-                0, 0, Collections.nCopies(TALLY_COUNT, WindowTally.createEmpty(memberCount)), List.of());
+                0, 0, Collections.nCopies(TALLY_COUNT, WindowTally.createEmpty(slotCount)), List.of());
     }
 
-    static ScoringWindows readFrom(Decoder decoder, int memberCount) {
+    static ScoringWindows readFrom(Decoder decoder, int slotCount) {
         return new ScoringWindows(
                 decoder.readU64(),
                 decoder.readU64(),
-                decoder.readList("tally", TALLY_COUNT, input -> WindowTally.readFrom(input, memberCount)),
-                decoder.readList("clock", memberCount, Decoder::readU64));
+                decoder.readList("tally", TALLY_COUNT, input -> WindowTally.readFrom(input, slotCount)),
+                decoder.readList("clock", slotCount, Decoder::readU64));
     }
 
     /** Returns the rule that {@code report} violates, or null. */
     @Nullable
     String findViolation(Report report, Configuration configuration) {
         Observation observation = report.observation();
-        int memberCount = configuration.getMemberCount();
-        if (report.observer() >= memberCount || observation.epoch() != configuration.epoch()) {
+        if (!configuration.isVoter(report.observer()) || observation.epoch() != configuration.epoch()) {
             return "observer " + report.observer() + " of epoch " + observation.epoch() + " is not a member of epoch "
                     + configuration.epoch();
         }
@@ -49,9 +49,9 @@ record ScoringWindows(long openWindow, long timeMillis, List<WindowTally> tallie
         if (getTally(observation.window()).observers().contains(report.observer())) {
             return "member " + report.observer() + " has already reported for window " + observation.window();
         }
-        int[] rated = observation.fresh().union(observation.lagging()).toArray();
-        if (rated.length != observation.fresh().size() + observation.lagging().size()
-                || (rated.length > 0 && rated[rated.length - 1] >= memberCount)) {
+        MemberSet rated = observation.fresh().union(observation.lagging());
+        if (rated.size() != observation.fresh().size() + observation.lagging().size()
+                || !rated.subtract(configuration.getVoters()).isEmpty()) {
             return "the report of member " + report.observer() + " rates a member twice or rates a non-member";
         }
         return null;
@@ -75,7 +75,7 @@ record ScoringWindows(long openWindow, long timeMillis, List<WindowTally> tallie
             return new ScoringWindows(openWindow, timeMillis, newTallies, clocks);
         }
         newTallies.removeLast();
-        newTallies.addFirst(WindowTally.createEmpty(configuration.getMemberCount()));
+        newTallies.addFirst(WindowTally.createEmpty(configuration.getSlotCount()));
         return new ScoringWindows(
                 openWindow + 1, Math.max(timeMillis, clocks.get(clocks.size() / 2)), newTallies, List.of());
     }

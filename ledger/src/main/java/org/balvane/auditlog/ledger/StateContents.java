@@ -52,7 +52,7 @@ record StateContents(
 
     static StateContents createGenesis(Origin origin, ConfigurationChain genesis) {
         Configuration configuration = genesis.getNewest();
-        int memberCount = configuration.getMemberCount();
+        int slotCount = configuration.getSlotCount();
         int version = LedgerVersion.readInitialVersion(configuration);
         String violation = findExtensionViolation(configuration, version);
         if (violation != null) {
@@ -63,9 +63,9 @@ record StateContents(
                 version,
                 genesis,
                 AnchorTable.EMPTY,
-                Reputation.createInitial(memberCount),
-                Centrality.createInitial(memberCount, 0),
-                ClientRegistry.create(Collections.nCopies(memberCount, MemberClients.EMPTY), configuration),
+                Reputation.createInitial(slotCount),
+                Centrality.createInitial(slotCount, 0),
+                ClientRegistry.create(Collections.nCopies(slotCount, MemberClients.EMPTY), configuration),
                 CertifiedRanges.EMPTY,
                 CertificateCutoffs.EMPTY,
                 MemberSet.EMPTY);
@@ -75,14 +75,14 @@ record StateContents(
     static StateContents fromSections(Origin origin, ConfigurationChain configurations, List<Section> sections)
             throws VerificationException {
         Configuration configuration = configurations.getNewest();
-        int memberCount = configuration.getMemberCount();
+        int slotCount = configuration.getSlotCount();
         FormatException.checkRange("section count", sections.size(), 1, Integer.MAX_VALUE);
         Bytes rules = sections.getFirst().getBytes();
         int version = readVersion(rules);
         boolean hasRevocations = LedgerRule.CLIENT_REVOCATION.isActiveIn(version);
-        int firstRevocationIndex = FIRST_MEMBER_SECTION_INDEX + 2 * memberCount;
+        int firstRevocationIndex = FIRST_MEMBER_SECTION_INDEX + 2 * slotCount;
         boolean hasCentrality = LedgerRule.CENTRAL_LEADERS.isActiveIn(version);
-        int centralityIndex = firstRevocationIndex + (hasRevocations ? memberCount : 0);
+        int centralityIndex = firstRevocationIndex + (hasRevocations ? slotCount : 0);
         boolean hasRanges = LedgerRule.CERTIFIED_RANGES.isActiveIn(version);
         int rangesIndex = centralityIndex + (hasCentrality ? 1 : 0);
         boolean hasCutoffs = LedgerRule.CERTIFICATE_REVOCATION.isActiveIn(version);
@@ -96,7 +96,7 @@ record StateContents(
                     + ", which is not the state's configuration");
         }
         List<MemberClients> members = new ArrayList<>();
-        for (int member = 0; member < memberCount; member++) {
+        for (int member = 0; member < slotCount; member++) {
             int index = FIRST_MEMBER_SECTION_INDEX + 2 * member;
             members.add(MemberClients.fromSections(
                     sections.get(index),
@@ -110,10 +110,10 @@ record StateContents(
                 AnchorTable.fromSection(sections.get(1)),
                 Decoder.decode(
                         sections.get(REPUTATION_SECTION_INDEX).getBytes(),
-                        decoder -> Reputation.readFrom(decoder, memberCount)),
+                        decoder -> Reputation.readFrom(decoder, slotCount)),
                 hasCentrality
-                        ? Centrality.fromSection(sections.get(centralityIndex), memberCount)
-                        : Centrality.createInitial(memberCount, 0),
+                        ? Centrality.fromSection(sections.get(centralityIndex), slotCount)
+                        : Centrality.createInitial(slotCount, 0),
                 ClientRegistry.create(members, configuration),
                 hasRanges
                         ? Decoder.decode(sections.get(rangesIndex).getBytes(), CertifiedRanges::readFrom)
@@ -323,7 +323,7 @@ record StateContents(
     }
 
     LeaderRing createRing() {
-        return new LeaderRing(origin, configurations.getNewest().getMemberCount());
+        return new LeaderRing(origin, configurations.getNewest().getVoters());
     }
 
     boolean hasCentrality() {
@@ -438,7 +438,7 @@ record StateContents(
         Reputation updated = reputation;
         CertifiedRanges updatedRanges = ranges;
         CertificateCutoffs updatedCutoffs = cutoffs;
-        for (int member = 0; member < next.getMemberCount(); member++) {
+        for (int member = 0; member < next.getSlotCount(); member++) {
             if (isReplaced(member, previous, next)) {
                 updated = updated.updateMember(member, _ -> MemberReputation.INITIAL);
                 updatedRanges = updatedRanges.withoutHolder(member);
@@ -486,7 +486,7 @@ record StateContents(
 
     private @Nullable String findReportViolation(Report report) {
         int roundTripCount = report.observation().roundTripsMillis().length();
-        int expectedCount = hasCentrality() ? configurations.getNewest().getMemberCount() : 0;
+        int expectedCount = hasCentrality() ? configurations.getNewest().getSlotCount() : 0;
         return roundTripCount == 0 || roundTripCount == expectedCount
                 ? reputation.windows().findViolation(report, configurations.getNewest())
                 : "the report of member " + report.observer() + " has " + roundTripCount + " round trips; expected "
@@ -500,8 +500,7 @@ record StateContents(
         }
         return upgrade.version() <= LedgerVersion.NEWEST
                 ? null
-                : "ledger version " + upgrade.version() + " needs a newer release; this one implements versions up to "
-                        + LedgerVersion.NEWEST;
+                : LedgerVersion.describeUnknownVersion(upgrade.version());
     }
 
     private @Nullable String findRevocationViolation(ClientRevocation revocation) {

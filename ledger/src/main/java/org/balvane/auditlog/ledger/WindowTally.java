@@ -17,16 +17,16 @@ import org.balvane.auditlog.format.Report;
  */
 record WindowTally(MemberSet observers, Bytes freshCounts, Bytes laggingCounts, int slowCount, int responsiveCount)
         implements Encodable {
-    static WindowTally createEmpty(int memberCount) {
-        Bytes zeros = Bytes.wrap(new byte[memberCount]);
+    static WindowTally createEmpty(int slotCount) {
+        Bytes zeros = Bytes.wrap(new byte[slotCount]);
         return new WindowTally(MemberSet.EMPTY, zeros, zeros, 0, 0);
     }
 
-    static WindowTally readFrom(Decoder decoder, int memberCount) {
+    static WindowTally readFrom(Decoder decoder, int slotCount) {
         return new WindowTally(
                 MemberSet.readFrom(decoder),
-                decoder.readRaw(memberCount).copy(),
-                decoder.readRaw(memberCount).copy(),
+                decoder.readRaw(slotCount).copy(),
+                decoder.readRaw(slotCount).copy(),
                 decoder.readU8(),
                 decoder.readU8());
     }
@@ -48,21 +48,21 @@ record WindowTally(MemberSet observers, Bytes freshCounts, Bytes laggingCounts, 
     }
 
     /** Returns {@code score} after any verdict on {@code member} that this tally reaches and {@code previous} did not. */
-    Score judgeMember(WindowTally previous, int member, Score score) {
-        if (reachesMajority(getCount(previous.laggingCounts, member), getCount(laggingCounts, member))) {
+    Score judgeMember(WindowTally previous, int member, Score score, int voterCount) {
+        if (reachesMajority(getCount(previous.laggingCounts, member), getCount(laggingCounts, member), voterCount)) {
             return score.applyPenalty();
         }
-        return reachesMajority(getCount(previous.freshCounts, member), getCount(freshCounts, member))
+        return reachesMajority(getCount(previous.freshCounts, member), getCount(freshCounts, member), voterCount)
                 ? score.applyReward()
                 : score;
     }
 
     /** Returns {@code score} after any verdict on the leader's turnaround that this tally reaches and {@code previous} did not. */
-    Score judgeTurnaround(WindowTally previous, Score score) {
-        if (reachesMajority(previous.slowCount, slowCount)) {
+    Score judgeTurnaround(WindowTally previous, Score score, int voterCount) {
+        if (reachesMajority(previous.slowCount, slowCount, voterCount)) {
             return score.applyPenalty();
         }
-        return reachesMajority(previous.responsiveCount, responsiveCount) ? score.applyReward() : score;
+        return reachesMajority(previous.responsiveCount, responsiveCount, voterCount) ? score.applyReward() : score;
     }
 
     @Override
@@ -75,8 +75,8 @@ record WindowTally(MemberSet observers, Bytes freshCounts, Bytes laggingCounts, 
     }
 
     /** A majority of a member's n-1 peers is over f, at most n-1-f, and excludes the opposite verdict. */
-    private boolean reachesMajority(int previousCount, int count) {
-        return count > previousCount && count == (freshCounts.length() - 1) / 2 + 1;
+    private static boolean reachesMajority(int previousCount, int count, int voterCount) {
+        return count > previousCount && count == (voterCount - 1) / 2 + 1;
     }
 
     private static int getCount(Bytes counts, int member) {

@@ -29,7 +29,7 @@ final class CentralityTest {
     private final TestCluster cluster = TestCluster.createAtLedgerVersion(3, MEMBER_COUNT, 1);
     private final TestChain chain = new TestChain(cluster, 0);
     private final TestReports reports = new TestReports(cluster, chain);
-    private final LeaderRing ring = new LeaderRing(chain.getOrigin(), MEMBER_COUNT);
+    private final LeaderRing ring = new LeaderRing(chain.getOrigin(), MemberSet.ofAll(MEMBER_COUNT));
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3, 4})

@@ -35,7 +35,7 @@ class LeaderRingTest {
                 MemberSet.select(memberCount, _ -> random.nextBoolean()).intersect(unbanned);
         BlockHeader header =
                 createHeader(leader, eligible, MemberSet.ofAll(memberCount).subtract(unbanned));
-        LeaderRing ring = new LeaderRing(ORIGIN, memberCount);
+        LeaderRing ring = new LeaderRing(ORIGIN, MemberSet.ofAll(memberCount));
         List<Integer> order =
                 listCandidates(ring, createHeader(leader, MemberSet.ofAll(memberCount), MemberSet.EMPTY), memberCount);
         assertThat(order)
@@ -51,7 +51,7 @@ class LeaderRingTest {
 
     @Test
     void startsAtTheLeaderAfterARollbackIfItIsEligible() {
-        LeaderRing ring = new LeaderRing(ORIGIN, 7);
+        LeaderRing ring = new LeaderRing(ORIGIN, MemberSet.ofAll(7));
         MemberSet all = MemberSet.ofAll(7);
         List<Integer> successors = listCandidates(ring, createHeader(3, all, MemberSet.EMPTY), 6);
 
@@ -64,20 +64,24 @@ class LeaderRingTest {
 
     @Test
     void cyclesOverAllMembersIfAllAreBanned() {
-        assertThat(listCandidates(new LeaderRing(ORIGIN, 4), createHeader(0, MemberSet.EMPTY, MemberSet.ofAll(4)), 4))
+        assertThat(listCandidates(
+                        new LeaderRing(ORIGIN, MemberSet.ofAll(4)),
+                        createHeader(0, MemberSet.EMPTY, MemberSet.ofAll(4)),
+                        4))
                 .containsExactlyInAnyOrder(0, 1, 2, 3);
     }
 
     @Test
     void shardsHaveDifferentOrders() {
         BlockHeader header = createHeader(0, MemberSet.ofAll(45), MemberSet.EMPTY);
-        assertThat(listCandidates(new LeaderRing(ORIGIN, 45), header, 45))
-                .isNotEqualTo(listCandidates(new LeaderRing(new Origin(Hash.ZERO, 1), 45), header, 45));
+        assertThat(listCandidates(new LeaderRing(ORIGIN, MemberSet.ofAll(45)), header, 45))
+                .isNotEqualTo(
+                        listCandidates(new LeaderRing(new Origin(Hash.ZERO, 1), MemberSet.ofAll(45)), header, 45));
     }
 
     @Test
     void rejectsATermThatIsNotAboveTheHeader() {
-        assertThatThrownBy(() -> new LeaderRing(ORIGIN, 4)
+        assertThatThrownBy(() -> new LeaderRing(ORIGIN, MemberSet.ofAll(4))
                         .getCandidate(createHeader(0, MemberSet.ofAll(4), MemberSet.EMPTY), TERM))
                 .hasMessage("term is 10; expected more than 10");
     }

@@ -96,7 +96,8 @@ final class LedgerVersionTest {
                 cluster.chain.getNewest().members(),
                 List.of(),
                 List.of()));
-        assertThatThrownBy(() -> LedgerState.createGenesis(genesis, 0)).hasMessageContaining("ledger version");
+        assertThatThrownBy(() -> LedgerState.createGenesis(genesis, 0))
+                .hasMessageContaining("ledger version " + version + " needs a newer release");
     }
 
     @Test

@@ -91,7 +91,7 @@ class ReputationPropertiesTest {
                         random.nextInt(1000)))
                 .limit(memberCount)
                 .toList();
-        Gate gate = Gate.compute(members, 1000, faultLimit, MemberSet.EMPTY);
+        Gate gate = Gate.compute(members, MemberSet.ofAll(members.size()), 1000, faultLimit, MemberSet.EMPTY);
         MemberSet unbanned =
                 MemberSet.select(memberCount, member -> !members.get(member).banned());
 

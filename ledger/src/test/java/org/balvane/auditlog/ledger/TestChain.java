@@ -153,7 +153,8 @@ public final class TestChain {
     public Block append(List<? extends ControlRecord> records, List<Bundle> bundles, Handover handover) {
         BlockHeader parent = getState().getHeader();
         if (parent.height() == 0 || parent.handover() != Handover.NONE) {
-            startTerm(new LeaderRing(getOrigin(), cluster.signingKeys.size()).getCandidate(parent, parent.term() + 1));
+            startTerm(new LeaderRing(getOrigin(), MemberSet.ofAll(cluster.signingKeys.size()))
+                    .getCandidate(parent, parent.term() + 1));
         }
         return appendBlock(buildBlock(getState().getHeader().leadership(), records, bundles, handover));
     }

@@ -109,6 +109,11 @@ public final class Endpoint implements AutoCloseable {
         return configurations;
     }
 
+    /** Returns the configuration that names this endpoint's peers, which its shard may still use although a later one is known. */
+    public Configuration getPeerConfiguration() {
+        return getTrustStore().peers();
+    }
+
     /** Returns who this endpoint is, or throws if peers would reject its certificate. */
     public Identity getIdentity() throws CertificateException {
         return getTrustStore().authenticate(tls.getCredentials().certificate());

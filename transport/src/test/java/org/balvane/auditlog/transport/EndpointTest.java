@@ -171,7 +171,7 @@ class EndpointTest {
             try (RawClient node = connectRaw(network.authorities.get(1).issueNode(0), "TLSv1.3")) {
                 node.write(encodeFrame(Connection.HELLO, oldHello));
                 assertThat(node.readFrame(Connection.REJECT).toUtf8())
-                        .contains("version is 1; expected 3", "same release");
+                        .contains("version is 1; expected 3", "release is too old");
             }
         }
     }

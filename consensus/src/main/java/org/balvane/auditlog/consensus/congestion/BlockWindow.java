@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.congestion;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
@@ -17,7 +18,7 @@ public final class BlockWindow {
     /** With 45 members this is 125 ms, in which a saturated shard nearly fills a block. */
     private static final double MAX_BATCHING_MILLIS_PER_MEMBER = 125.0 / 45;
 
-    private final int memberCount;
+    private final IntSupplier voterCount;
     private final LongSupplier clock;
     private final NetworkEstimator estimator;
     private final SlidingSum committedBytes = new SlidingSum();
@@ -31,8 +32,8 @@ public final class BlockWindow {
     private long newestSeenMillis;
     private long newestMillis;
 
-    public BlockWindow(int memberCount, LongSupplier clock, NetworkEstimator estimator) {
-        this.memberCount = memberCount;
+    public BlockWindow(IntSupplier voterCount, LongSupplier clock, NetworkEstimator estimator) {
+        this.voterCount = voterCount;
         this.clock = clock;
         this.estimator = estimator;
     }
@@ -130,7 +131,7 @@ public final class BlockWindow {
      */
     public long getBatchingMillis() {
         return Math.min(
-                Math.round(MAX_BATCHING_MILLIS_PER_MEMBER * memberCount),
+                Math.round(MAX_BATCHING_MILLIS_PER_MEMBER * voterCount.getAsInt()),
                 Math.round(LOOP_DELAYS_PER_BLOCK * estimator.getMedianLoopDelayMillis()));
     }
 

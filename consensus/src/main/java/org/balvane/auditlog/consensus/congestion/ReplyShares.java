@@ -3,9 +3,11 @@ package org.balvane.auditlog.consensus.congestion;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
 import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.format.Limits;
 
 /**
  * Gives each peer, for each priority, an equal share of the pacing rate for what it requests, so that faulty peers can
@@ -15,9 +17,12 @@ final class ReplyShares {
     /** By priority and member: when the share has paid for the replies so far. */
     private final Map<Priority, double[]> paidMillis = new EnumMap<>(Priority.class);
 
-    ReplyShares(int memberCount) {
+    private final IntSupplier voterCount;
+
+    ReplyShares(IntSupplier voterCount) {
+        this.voterCount = voterCount;
         for (Priority priority : Priority.values()) {
-            paidMillis.put(priority, new double[memberCount]);
+            paidMillis.put(priority, new double[Limits.MAX_MEMBER_COUNT]);
         }
     }
 
@@ -28,7 +33,7 @@ final class ReplyShares {
     void chargeReply(int member, Message reply, long pacingRate, long nowMillis) {
         double[] paidByMember = getPaidMillis(reply.getPriority());
         int priorityCount = reply.getPriority() == Priority.CONTROL ? 1 : paidMillis.size() - 1;
-        double shareRate = (double) pacingRate / (2 * priorityCount * paidByMember.length);
+        double shareRate = (double) pacingRate / (2 * priorityCount * voterCount.getAsInt());
         paidByMember[member] =
                 Math.max(paidByMember[member], (double) nowMillis) + reply.estimateWireBytes() / shareRate;
     }

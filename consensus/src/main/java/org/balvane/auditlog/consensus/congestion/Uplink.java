@@ -92,7 +92,7 @@ public final class Uplink {
         this.estimator = estimator;
         this.window = window;
         this.controller = new CongestionController();
-        this.replyShares = new ReplyShares(context.getCommittee().getMemberCount());
+        this.replyShares = new ReplyShares(context::getVoterCount);
     }
 
     /** Charges what {@code handler} sends to {@code member} to that peer's share. Repairs for one peer always are. */
@@ -114,16 +114,16 @@ public final class Uplink {
         } else if (message.getPriority() == Priority.CONTROL) {
             transmit(recipients, message);
             // A heartbeat that leaves with a vote shares its packet.
-            if (message instanceof Commit && recipients.equals(context.others)) {
+            if (message instanceof Commit && recipients.equals(context.getOtherVoters())) {
                 sendHeartbeats(Context.TICK_MILLIS);
             }
         } else if (queue.isEmpty() && refillCredit() >= (long) message.estimateWireBytes() * (recipients.size() - 1)) {
             transmit(recipients, message);
         } else {
             // Each node begins with another peer, so that the relays of one block do not reach a peer all at once.
-            int memberCount = context.getCommittee().getMemberCount();
-            for (int offset = 1; offset < memberCount; offset++) {
-                int member = (context.self + offset) % memberCount;
+            int slotCount = context.getSlotCount();
+            for (int offset = 1; offset < slotCount; offset++) {
+                int member = (context.self + offset) % slotCount;
                 if (recipients.contains(member)) {
                     queue.add(member, message, message.getPriority());
                 }
@@ -162,7 +162,8 @@ public final class Uplink {
             roundSpareBytes = 0;
             roundStreamBytes = 0;
             peakRate = 0;
-            isAnyPathCongested = Arrays.stream(context.others.toArray()).anyMatch(this::isPathCongested);
+            isAnyPathCongested =
+                    Arrays.stream(context.getOtherVoters().toArray()).anyMatch(this::isPathCongested);
             arePeersSaturated = estimator.countPeers(Heartbeat::isSaturated)
                     > context.getCommittee().getFaultLimit();
             estimator.setOwnPacingRate(controller.getRate());
@@ -324,7 +325,7 @@ public final class Uplink {
 
     private boolean isLeaderSaturated() {
         int leader = tree.getRoot().getHeader().leader();
-        return context.others.contains(leader) && estimator.isSaturated(leader);
+        return context.getOtherVoters().contains(leader) && estimator.isSaturated(leader);
     }
 
     /** Returns false if {@code message} is a reply beyond the share of {@code peer}. */
@@ -409,7 +410,7 @@ public final class Uplink {
         if (now - heartbeatMillis >= intervalMillis) {
             heartbeatMillis = now;
             long workMillis = context.getWorkMillis();
-            for (int member : context.others) {
+            for (int member : context.getOtherVoters()) {
                 transmit(
                         MemberSet.of(member),
                         estimator.createHeartbeat(

@@ -85,15 +85,16 @@ public final class BlockReceiver implements BlockTree.Observer {
         BlockHeader header = chunk.header().header();
         boolean isFromLeader = sender == header.leader();
         ChunkSet.Piece piece = new ChunkSet.Piece(sender, chunk.index(), chunk.data(), chunk.proof());
-        boolean isSubstituted =
-                chunk.index() != ChunkSet.getChunkIndex(isFromLeader ? context.self : sender, header.leader());
+        boolean isSubstituted = chunk.index()
+                != context.getCommittee().getChunkIndex(isFromLeader ? context.self : sender, header.leader());
         if (isSubstituted && !isSubstituteUseful(registration, chunk.index(), isFromLeader)) {
             return;
         }
         if (!isCoded(header)
                 || !ChunkSet.hasExpectedLength(header.payload(), chunk.data())
                 || ((isSubstituted || (isFromLeader && !registration.relayed))
-                        && !piece.isProven(header.payload(), context.others.size()))) {
+                        && !piece.isProven(
+                                header.payload(), context.getOtherVoters().size()))) {
             context.reject(sender, "invalid chunk " + chunk.index() + " at height " + header.height());
             return;
         }
@@ -188,7 +189,7 @@ public final class BlockReceiver implements BlockTree.Observer {
 
     /** Returns the peers that are sent chunks. For the others they would only take the bandwidth that catching up needs. */
     MemberSet getRecipients() {
-        MemberSet recipients = context.others.subtract(progress.getPeers(PeerState.CATCHING_UP));
+        MemberSet recipients = context.getOtherVoters().subtract(progress.getPeers(PeerState.CATCHING_UP));
         for (int member : progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.UNREACHABLE))) {
             // A peer that has just returned is no longer silent, but is classified only at the next tick.
             boolean hasJustReturned = progress.isReachable(member)
@@ -271,7 +272,8 @@ public final class BlockReceiver implements BlockTree.Observer {
         }
         block = Objects.requireNonNull(tree.trackProposal(registration.key, registration.signedHeader));
         if (isCoded(header)) {
-            chunkStates.get(block).chunks = new ChunkSet(registration.signedHeader, context.others.size());
+            chunkStates.get(block).chunks = new ChunkSet(
+                    registration.signedHeader, context.getOtherVoters().size());
             chunkStates.get(block).activeMillis = context.getTimeMillis();
         }
         return block;
@@ -298,7 +300,7 @@ public final class BlockReceiver implements BlockTree.Observer {
     private boolean isCoded(BlockHeader header) {
         int dataChunkCount = header.payload().dataChunkCount();
         return dataChunkCount > context.getCommittee().getFaultLimit()
-                && dataChunkCount <= context.others.size()
+                && dataChunkCount <= context.getOtherVoters().size()
                 && header.payload().length() > 0;
     }
 

@@ -118,10 +118,10 @@ public final class ChunkRepairer {
             return;
         }
         MemberSet absent = codeRate.findAbsentRelays();
-        MemberSet relays = context.others.subtract(absent);
+        MemberSet relays = context.getOtherVoters().subtract(absent);
         for (PendingBlock block : tree.getBlocks()) {
             ChunkState state = chunkStates.get(block);
-            if (state.sentChunks.size() != context.others.size() || block.isCommitted()) {
+            if (state.sentChunks.size() != context.getOtherVoters().size() || block.isCommitted()) {
                 continue;
             }
             int neededCount = block.getHeader().payload().dataChunkCount() - codeRate.computeMaxCount(relays.size());
@@ -136,7 +136,8 @@ public final class ChunkRepairer {
                 int substitute = candidates[context.random.nextInt(candidates.length)];
                 state.replacedRelays = state.replacedRelays.with(member);
                 state.substitutes = state.substitutes.with(substitute);
-                context.send(substitute, state.sentChunks.get(ChunkSet.getChunkIndex(member, context.self)));
+                context.send(
+                        substitute, state.sentChunks.get(context.getCommittee().getChunkIndex(member, context.self)));
             }
         }
     }
@@ -148,12 +149,14 @@ public final class ChunkRepairer {
     void resendChunks(MemberSet followers) {
         for (PendingBlock block : tree.getBlocks()) {
             ChunkState state = chunkStates.get(block);
-            if (state.sentChunks.size() == context.others.size()
+            if (state.sentChunks.size() == context.getOtherVoters().size()
                     && block.isInTerm(context.getEpoch(), votes.getTerm())
                     && !block.isCommitted()
                     && block.getHolders().size() <= context.getCommittee().getFaultLimit()) {
                 for (int follower : followers.subtract(block.getHolders())) {
-                    context.send(follower, state.sentChunks.get(ChunkSet.getChunkIndex(follower, context.self)));
+                    context.send(
+                            follower,
+                            state.sentChunks.get(context.getCommittee().getChunkIndex(follower, context.self)));
                 }
             }
         }
@@ -182,7 +185,9 @@ public final class ChunkRepairer {
             context.send(
                     sender,
                     state.sentChunks.get(
-                            state.sentChunks.size() == 1 ? 0 : ChunkSet.getChunkIndex(sender, context.self)));
+                            state.sentChunks.size() == 1
+                                    ? 0
+                                    : context.getCommittee().getChunkIndex(sender, context.self)));
         }
     }
 
@@ -196,10 +201,8 @@ public final class ChunkRepairer {
         int leader = block.getHeader().leader();
         MemberSet usable = peers.getUsable();
         if (!isWidelyHeld) {
-            MemberSet senders = usable.intersect(MemberSet.select(
-                    context.getCommittee().getMemberCount(),
-                    member -> !chunks.contains(
-                            ChunkSet.getChunkIndex(member == leader ? context.self : member, leader))));
+            MemberSet senders = usable.filter(member -> !chunks.contains(
+                    context.getCommittee().getChunkIndex(member == leader ? context.self : member, leader)));
             context.send(
                     senders, new ChunkRequest(block.getHeight(), block.getKey().hash(), MemberSet.EMPTY));
         }

@@ -58,11 +58,6 @@ final class ChunkSet {
         this.buffer = createBuffer();
     }
 
-    /** Returns the index of the chunk that {@code leader} assigns to {@code follower}. */
-    static int getChunkIndex(int follower, int leader) {
-        return follower < leader ? follower : follower - 1;
-    }
-
     static boolean hasExpectedLength(PayloadDescriptor descriptor, Bytes data) {
         return data.length() == ReedSolomon.getChunkLength(descriptor.length(), descriptor.dataChunkCount());
     }

@@ -44,7 +44,7 @@ public final class CodeRatePolicy {
         this.progress = progress;
         this.estimator = estimator;
         this.uplink = uplink;
-        this.ownLimit = computeMaxCount(context.others.size());
+        this.ownLimit = computeMaxCount(context.getOtherVoters().size());
     }
 
     /** Notes that the leader and the relays have so far delivered {@code chunkCount} chunks of one block. */
@@ -59,7 +59,9 @@ public final class CodeRatePolicy {
             reportMillis = context.getTimeMillis();
             maxDeliveredCount = 0;
         }
-        context.send(header.leader(), new RelayReport(ownLimit, context.others.subtract(relays)));
+        context.send(
+                header.leader(),
+                new RelayReport(ownLimit, context.getOtherVoters().subtract(relays)));
     }
 
     /** Returns whether recent shortages suggest that too few chunks of the block of {@code header} will come. */
@@ -73,13 +75,13 @@ public final class CodeRatePolicy {
 
     /** Returns the peers whose chunks more nodes have missed than can be faulty. */
     MemberSet findAbsentRelays() {
-        return MemberSet.select(
-                        context.getCommittee().getMemberCount(),
-                        member -> reportsByPeer.values().stream()
-                                        .filter(received ->
-                                                received.report().absentRelays().contains(member))
-                                        .count()
-                                > context.getCommittee().getFaultLimit())
+        return context.getCommittee()
+                .getVoters()
+                .filter(member -> reportsByPeer.values().stream()
+                                .filter(received ->
+                                        received.report().absentRelays().contains(member))
+                                .count()
+                        > context.getCommittee().getFaultLimit())
                 .without(context.self);
     }
 
@@ -92,7 +94,7 @@ public final class CodeRatePolicy {
         reportsByPeer
                 .values()
                 .removeIf(received -> reportMillis - received.timeMillis() > 2 * ProgressTracker.SILENCE_MILLIS);
-        if (ownLimit < computeMaxCount(context.others.size())) {
+        if (ownLimit < computeMaxCount(context.getOtherVoters().size())) {
             ownLimit = Math.max(ownLimit, Math.ceilDiv(ownLimit + computeMaxCount(maxDeliveredCount), 2));
             context.broadcast(new RelayReport(ownLimit, MemberSet.EMPTY));
         }

@@ -9,6 +9,7 @@ import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Limits;
 
 /**
  * Passes proposals and chunks to the receiver, and repeats those that overtook their term's election once it is known.
@@ -22,6 +23,7 @@ public final class EarlyBlocks {
     /** Shared equally. A node that has lost the election's announcement receives a round trip's worth of blocks before it. */
     private static final long TOTAL_BYTES = 45 * DeliveryWindow.MIN_BYTES;
 
+    private final Context context;
     private final VoteJournal votes;
     private final BlockReceiver receiver;
     private final List<Runnable> deliveries = new ArrayList<>();
@@ -29,9 +31,10 @@ public final class EarlyBlocks {
     private long replayedTerm;
 
     public EarlyBlocks(Context context, VoteJournal votes, BlockReceiver receiver) {
+        this.context = context;
         this.votes = votes;
         this.receiver = receiver;
-        this.bytesBySender = new int[context.getCommittee().getMemberCount()];
+        this.bytesBySender = new int[Limits.MAX_MEMBER_COUNT];
     }
 
     public void onChunk(int sender, Chunk chunk) {
@@ -61,7 +64,7 @@ public final class EarlyBlocks {
         int cost = Math.max(length, MIN_MESSAGE_BYTES);
         if (isEarly
                 && bytesBySender[sender] + cost
-                        <= Math.max(DeliveryWindow.MIN_BYTES, TOTAL_BYTES / bytesBySender.length)) {
+                        <= Math.max(DeliveryWindow.MIN_BYTES, TOTAL_BYTES / context.getVoterCount())) {
             bytesBySender[sender] += cost;
             deliveries.add(delivery);
         }

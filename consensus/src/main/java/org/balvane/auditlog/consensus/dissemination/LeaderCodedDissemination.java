@@ -44,7 +44,8 @@ public final class LeaderCodedDissemination implements Dissemination {
             this.dataChunkCount = dataChunkCount;
             this.pieces = dataChunkCount == 0
                     ? List.of()
-                    : ReedSolomon.encode(payload, dataChunkCount, context.others.size());
+                    : ReedSolomon.encode(
+                            payload, dataChunkCount, context.getOtherVoters().size());
             this.chunkTree =
                     new MemoryTree(pieces.stream().map(MerkleHashes::hashLeaf).toList());
         }
@@ -73,7 +74,7 @@ public final class LeaderCodedDissemination implements Dissemination {
                             pieces.get(index)))
                     .toList();
             for (int follower : receiver.getRecipients()) {
-                context.send(follower, chunks.get(ChunkSet.getChunkIndex(follower, context.self)));
+                context.send(follower, chunks.get(context.getCommittee().getChunkIndex(follower, context.self)));
             }
             if (pending != null) {
                 chunkStates.get(pending).sentChunks = chunks;
@@ -118,11 +119,13 @@ public final class LeaderCodedDissemination implements Dissemination {
         long maxUncodedBytes = Math.min(
                 tuning.maxUncodedFanOutBytes(),
                 Math.max(
-                        (long) Message.PACKET_BYTES * context.others.size(),
+                        (long) Message.PACKET_BYTES * context.getOtherVoters().size(),
                         uplink.isRateUnproven() ? 0 : uplink.getQuorumRate() * Uplink.BURST_MILLIS));
         return payload -> new CodedPayload(
                 payload,
-                isWhole || (long) payload.length() * context.others.size() <= maxUncodedBytes ? 0 : dataChunkCount);
+                isWhole || (long) payload.length() * context.getOtherVoters().size() <= maxUncodedBytes
+                        ? 0
+                        : dataChunkCount);
     }
 
     @Override
@@ -130,8 +133,16 @@ public final class LeaderCodedDissemination implements Dissemination {
         // Chunks from many peers meet in one buffer, so each should take a millisecond, and at most a burst.
         long chunkBytes = Math.max(
                 uplink.getQuorumRate(), Math.min(uplink.getQuorumRate() * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES));
-        chunkBytes = Math.max(chunkBytes, uplink.getRate() * uplink.getProbeMillis() / context.others.size());
-        chunkBytes = Math.max(chunkBytes, uplink.getQuorumRate() * uplink.getMinBlockMillis() / context.others.size());
+        chunkBytes = Math.max(
+                chunkBytes,
+                uplink.getRate()
+                        * uplink.getProbeMillis()
+                        / context.getOtherVoters().size());
+        chunkBytes = Math.max(
+                chunkBytes,
+                uplink.getQuorumRate()
+                        * uplink.getMinBlockMillis()
+                        / context.getOtherVoters().size());
         return codeRate.getDataChunkCount() * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
     }
 
@@ -140,14 +151,16 @@ public final class LeaderCodedDissemination implements Dissemination {
         return Math.max(
                 uplink.getRate() == CongestionController.UNLIMITED_RATE
                         ? uplink.getProbeMillis()
-                        : Math.min(uplink.getProbeMillis(), context.others.size() * MAX_CHUNK_BYTES / uplink.getRate()),
+                        : Math.min(
+                                uplink.getProbeMillis(),
+                                context.getOtherVoters().size() * MAX_CHUNK_BYTES / uplink.getRate()),
                 Math.max(
                         Math.min(
                                 uplink.getMinBlockMillis(),
-                                context.others.size() * MAX_CHUNK_BYTES / uplink.getQuorumRate()),
+                                context.getOtherVoters().size() * MAX_CHUNK_BYTES / uplink.getQuorumRate()),
                         Math.min(
-                                context.others.size() * Uplink.BURST_MILLIS,
-                                context.others.size() * EFFICIENT_CHUNK_BYTES / uplink.getQuorumRate())));
+                                context.getOtherVoters().size() * Uplink.BURST_MILLIS,
+                                context.getOtherVoters().size() * EFFICIENT_CHUNK_BYTES / uplink.getQuorumRate())));
     }
 
     @Override

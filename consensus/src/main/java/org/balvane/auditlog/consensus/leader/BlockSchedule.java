@@ -65,8 +65,7 @@ public final class BlockSchedule {
      */
     long getIntervalMillis(BlockHeader tip, long queuedBytes) {
         int configuredMillis = context.config.tuning().blockIntervalMillis();
-        long minMillis =
-                configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
+        long minMillis = configuredMillis > 0 ? configuredMillis : context.getVoterCount() * 5 / 9;
         boolean hasStragglers = progress.getPeers(PeerState.LAGGING).size()
                         + estimator.countResourceBound(progress.getPeers(PeerState.CATCHING_UP))
                 > context.getStragglerLimit();
@@ -101,7 +100,7 @@ public final class BlockSchedule {
      */
     long getSendableMillis(long cutMillis, PayloadDescriptor previous) {
         // Each follower receives a chunk from every other node.
-        long sendMillis = context.others.size()
+        long sendMillis = context.getOtherVoters().size()
                 * (previous.length() / Math.max(1, previous.dataChunkCount()) + (long) Message.PACKET_BYTES)
                 / uplink.getQuorumRate();
         long pacedMillis = cutMillis + previous.length() / window.getPacingRate();

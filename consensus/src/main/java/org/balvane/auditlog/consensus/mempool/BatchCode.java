@@ -24,11 +24,6 @@ public record BatchCode(int dataChunkCount, int chunkCount) {
     private static final int MAX_ESCALATION_COUNT =
             (int) (Limits.MAX_SUBMITTED_BUNDLE_BYTES / BundlePool.QUEUE_COST_BYTES);
 
-    /** Returns the index of the chunk that {@code origin} assigns to {@code relay}. */
-    public static int getChunkIndex(int relay, int origin) {
-        return relay < origin ? relay : relay - 1;
-    }
-
     /** Returns the pieces by chunk index. */
     public List<Piece> encodeBatch(int origin, List<Escalation> escalations) {
         return encodeBytes(origin, new Encoder().writeList(escalations).toBytes());

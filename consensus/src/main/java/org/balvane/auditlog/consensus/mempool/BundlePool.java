@@ -117,8 +117,8 @@ public final class BundlePool {
         this.estimator = estimator;
         this.tree = tree;
         this.votes = votes;
-        this.weightByAccount = new long[2 * context.getCommittee().getMemberCount()];
-        this.excessCosts = new long[context.getCommittee().getMemberCount()];
+        this.weightByAccount = new long[2 * Limits.MAX_MEMBER_COUNT];
+        this.excessCosts = new long[Limits.MAX_MEMBER_COUNT];
     }
 
     public long getQueuedBytes() {
@@ -135,7 +135,7 @@ public final class BundlePool {
         if (!votes.isCurrent(forward.epoch(), forward.term()) || votes.getLeader() != context.self) {
             return;
         }
-        if (!context.getCommittee().hasMember(bundle.getProducer().member())
+        if (!context.getCommittee().hasSlot(bundle.getProducer().member())
                 || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES) {
             context.reject(sender, "forwarded " + bundle + " is too large or names no member");
             return;
@@ -351,7 +351,7 @@ public final class BundlePool {
     private boolean hasRoom(int sender, Bundle bundle, LedgerState tip) {
         long accountWeight = weightByAccount[getAccount(sender, bundle.getProducer())];
         return accountWeight < DeliveryWindow.MAX_BYTES
-                && (accountWeight < SHARED_BYTES / context.getCommittee().getMemberCount()
+                && (accountWeight < SHARED_BYTES / context.getVoterCount()
                         || totalWeight < SHARED_BYTES
                         || (totalWeight < 2 * SHARED_BYTES && isContinuation(sender, bundle, tip)));
     }

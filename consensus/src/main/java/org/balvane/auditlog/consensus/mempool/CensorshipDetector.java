@@ -153,9 +153,8 @@ public final class CensorshipDetector {
         this.service = service;
         this.forwarder = forwarder;
         this.timers = timers;
-        this.senders = Stream.generate(Sender::new)
-                .limit(context.getCommittee().getMemberCount())
-                .toList();
+        this.senders =
+                Stream.generate(Sender::new).limit(Limits.MAX_MEMBER_COUNT).toList();
     }
 
     /** Every tick visits every timer, so a short escalation counts as much as a queue at the leader. */
@@ -210,7 +209,7 @@ public final class CensorshipDetector {
         Sender sender = senders.get(senderIndex);
         Chain chain = sender.chains.get(producer);
         if (sender.weight >= Forwarder.OTHER_MEMBER_BYTES
-                || !context.getCommittee().hasMember(producer.member())
+                || !context.getCommittee().hasSlot(producer.member())
                 || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES
                 || bundle.getEndSequence()
                         <= tree.getRoot().getProducerState(producer).nextSequence()
@@ -233,7 +232,7 @@ public final class CensorshipDetector {
     }
 
     public void onCheckpoint(boolean isNewEpoch) {
-        for (int index = 0; index < senders.size(); index++) {
+        for (int index = 0; index < context.getSlotCount(); index++) {
             int senderIndex = index;
             Map<ProducerId, Chain> chains = senders.get(index).chains;
             chains.forEach((producer, chain) -> {

@@ -68,7 +68,6 @@ public final class EscalationBroadcast {
     private final VoteJournal votes;
     private final ServiceMeter service;
     private final CensorshipDetector detector;
-    private final BatchCode code;
     private final SequencedMap<BatchId, Batch> batches = new LinkedHashMap<>();
     private final List<Origin> origins;
     private final long[] collectedWeightByRelay;
@@ -88,8 +87,7 @@ public final class EscalationBroadcast {
         this.votes = votes;
         this.service = service;
         this.detector = detector;
-        this.code = new BatchCode(context.getQuorum() - context.getCommittee().getFaultLimit(), context.others.size());
-        this.collectedWeightByRelay = new long[context.getCommittee().getMemberCount()];
+        this.collectedWeightByRelay = new long[Limits.MAX_MEMBER_COUNT];
         this.origins = Stream.generate(Origin::new)
                 .limit(collectedWeightByRelay.length)
                 .toList();
@@ -100,19 +98,21 @@ public final class EscalationBroadcast {
         // A relay may learn of a delivery later than this node.
         return origins.get(context.self).undeliveredWeight >= getMaxUndeliveredWeight() * 3 / 4
                 ? 0
-                : Math.min(Limits.MAX_SUBMITTED_BUNDLE_BYTES, getTickBytes() / 2 * code.dataChunkCount());
+                : Math.min(
+                        Limits.MAX_SUBMITTED_BUNDLE_BYTES,
+                        getTickBytes() / 2 * createCode().dataChunkCount());
     }
 
     /** Call it at most once before each {@link #tick}, which sends the chunks. */
     void submitBatch(List<Escalation> escalations) {
-        ownPieces = code.encodeBatch(context.self, escalations);
+        ownPieces = createCode().encodeBatch(context.self, escalations);
         chargeOrigin(getBatch(ownPieces.getFirst().batch()), ownPieces.getFirst());
     }
 
     public void onChunks(int sender, EscalationChunks message) {
         for (Piece piece : message.pieces()) {
             int origin = piece.batch().origin();
-            if (!context.getCommittee().hasMember(origin)
+            if (!context.getCommittee().isVoter(origin)
                     || !acceptPiece(sender == origin ? context.self : sender, piece)) {
                 context.reject(sender, "a chunk of " + piece.batch() + " has an invalid origin, length or Merkle path");
                 return;
@@ -137,11 +137,14 @@ public final class EscalationBroadcast {
                 getTickBytes() - (ownPieces.isEmpty() ? 0 : ownPieces.getFirst().getLength()));
         // A follower that lags needs its link for blocks, and cannot judge the leader.
         MemberSet current = progress.getPeers(PeerState.CURRENT);
-        for (int offset = 1; offset < origins.size(); offset++) {
-            int peer = (context.self + offset) % origins.size();
+        for (int offset = 1; offset < context.getSlotCount(); offset++) {
+            int peer = (context.self + offset) % context.getSlotCount();
+            if (!context.getOtherVoters().contains(peer)) {
+                continue;
+            }
             List<Piece> pieces = new ArrayList<>(relayed);
             if (!ownPieces.isEmpty()) {
-                pieces.add(ownPieces.get(BatchCode.getChunkIndex(peer, context.self)));
+                pieces.add(ownPieces.get(context.getCommittee().getChunkIndex(peer, context.self)));
             }
             if (!pieces.isEmpty() && (current.contains(peer) || peer == votes.getLeader())) {
                 context.send(peer, new EscalationChunks(pieces));
@@ -162,7 +165,7 @@ public final class EscalationBroadcast {
             return true;
         }
         if (isCollecting || relay == context.self) {
-            if (!code.isProven(piece, BatchCode.getChunkIndex(relay, id.origin()))) {
+            if (!createCode().isProven(piece, context.getCommittee().getChunkIndex(relay, id.origin()))) {
                 return false;
             }
             addPiece(relay, piece);
@@ -183,15 +186,17 @@ public final class EscalationBroadcast {
         if (batch.isCollecting) {
             batch.pieces.put(relay, piece);
             collectedWeightByRelay[relay] += computeWeight(piece);
-            if (batch.pieces.size() == code.dataChunkCount()) {
+            if (batch.pieces.size() == createCode().dataChunkCount()) {
                 startDecoding(piece.batch(), batch);
             }
         }
     }
 
     private void startDecoding(BatchId id, Batch batch) {
+        BatchCode code = createCode();
         @Nullable Bytes[] chunks = new Bytes[code.chunkCount()];
-        batch.pieces.forEach((relay, piece) -> chunks[BatchCode.getChunkIndex(relay, id.origin())] = piece.data());
+        batch.pieces.forEach(
+                (relay, piece) -> chunks[context.getCommittee().getChunkIndex(relay, id.origin())] = piece.data());
         releasePieces(batch);
         context.compute(
                 () -> code.decodeBatch(id, chunks), result -> result.ifPresent(decoded -> onDecoded(id, decoded)));
@@ -205,7 +210,9 @@ public final class EscalationBroadcast {
         batch.escalations = decoded.escalations();
         decoded.escalations().forEach(escalation -> detector.onDecoded(id.origin(), escalation));
         if (id.origin() != context.self && !batch.relays.contains(context.self)) {
-            addPiece(context.self, decoded.pieces().get(BatchCode.getChunkIndex(context.self, id.origin())));
+            addPiece(
+                    context.self,
+                    decoded.pieces().get(context.getCommittee().getChunkIndex(context.self, id.origin())));
         }
         recordRelay(id, batch, context.self);
     }
@@ -222,15 +229,15 @@ public final class EscalationBroadcast {
 
     /** Origins take turns. Each may have twice the rate at which an honest one streams, so that its queue drains. */
     private List<Piece> pollUnsentPieces(long byteLimit) {
-        for (int member = 0; member < origins.size(); member++) {
+        for (int member = 0; member < context.getSlotCount(); member++) {
             Origin origin = origins.get(member);
             origin.creditBytes = Math.min(origin.creditBytes, 0) + 2 * service.getStreamTickBytes(member);
         }
         List<Piece> pieces = new ArrayList<>();
         long byteCount = 0;
-        for (int idleCount = 0; idleCount < origins.size() && byteCount < byteLimit; ) {
+        for (int idleCount = 0; idleCount < context.getSlotCount() && byteCount < byteLimit; ) {
             Origin origin = origins.get(nextOrigin);
-            nextOrigin = (nextOrigin + 1) % origins.size();
+            nextOrigin = (nextOrigin + 1) % context.getSlotCount();
             Piece piece = origin.creditBytes > 0 ? origin.unsent.poll() : null;
             idleCount = piece == null ? idleCount + 1 : 0;
             if (piece != null) {
@@ -246,16 +253,20 @@ public final class EscalationBroadcast {
     /** Returns what this node can send to every peer in this tick. */
     private long getTickBytes() {
         long tickBytes = Math.min(
-                Limits.MAX_SUBMITTED_BUNDLE_BYTES, uplink.getRate() * Context.TICK_MILLIS / context.others.size());
+                Limits.MAX_SUBMITTED_BUNDLE_BYTES,
+                uplink.getRate()
+                        * Context.TICK_MILLIS
+                        / context.getOtherVoters().size());
         // Faulty peers can keep their own queues full with requests.
-        MemberSet idle = MemberSet.select(
-                origins.size(), member -> uplink.getBacklogBytes(Priority.CATCH_UP, member) <= tickBytes);
+        MemberSet idle = context.getCommittee()
+                .getVoters()
+                .filter(member -> uplink.getBacklogBytes(Priority.CATCH_UP, member) <= tickBytes);
         return idle.size() >= context.getQuorum() ? tickBytes : 0;
     }
 
     /** All origins together stay within what a peer collects from this node. */
     private long getMaxUndeliveredWeight() {
-        return Forwarder.OTHER_MEMBER_BYTES / origins.size();
+        return Forwarder.OTHER_MEMBER_BYTES / context.getVoterCount();
     }
 
     private Batch getBatch(BatchId id) {
@@ -276,5 +287,11 @@ public final class EscalationBroadcast {
     /** The objects of a short piece and its batch take about as much memory as a packet. */
     private static long computeWeight(Piece piece) {
         return Math.max(Message.PACKET_BYTES, piece.getLength());
+    }
+
+    private BatchCode createCode() {
+        return new BatchCode(
+                context.getQuorum() - context.getCommittee().getFaultLimit(),
+                context.getOtherVoters().size());
     }
 }

@@ -278,7 +278,10 @@ public final class Escalator {
     /** It needs no relays and no spare bandwidth. Every peer gets a copy, so it is one bundle unless no stream follows. */
     private void escalateDirectly(Bundle first) {
         long tickBytes = Math.min(
-                Limits.MAX_SUBMITTED_BUNDLE_BYTES, uplink.getRate() * Context.TICK_MILLIS / context.others.size());
+                Limits.MAX_SUBMITTED_BUNDLE_BYTES,
+                uplink.getRate()
+                        * Context.TICK_MILLIS
+                        / context.getOtherVoters().size());
         Escalation escalation = forwarder.createEscalation(
                 first.getProducer(),
                 tree.getRoot(),

@@ -95,7 +95,7 @@ public final class Forwarder {
         this.timeouts = timeouts;
         this.pool = pool;
         this.alarm = new Alarm(context);
-        this.weightByMember = new long[context.getCommittee().getMemberCount()];
+        this.weightByMember = new long[Limits.MAX_MEMBER_COUNT];
     }
 
     public long getQueuedBytes() {
@@ -205,7 +205,7 @@ public final class Forwarder {
 
     /** Returns what an honest leader may log before {@code byteCount} bytes of one member: the blocks in flight, and as much for every member. */
     long computePrecedingBytes(long byteCount) {
-        return timeouts.getInFlightBytes() + weightByMember.length * byteCount;
+        return timeouts.getInFlightBytes() + context.getVoterCount() * byteCount;
     }
 
     /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
@@ -380,7 +380,7 @@ public final class Forwarder {
         // The home nodes divide half of the leader's link by their shares of the log, and a quarter equally.
         double logShare = ownRate / Math.max(1, Math.max(ownRate, blockWindow.getThroughput()));
         return Math.max(ownRate * 5 / 4, logShare * linkRate / 2)
-                + Math.max((double) Message.PACKET_BYTES / Context.TICK_MILLIS, linkRate / 4 / weightByMember.length);
+                + Math.max((double) Message.PACKET_BYTES / Context.TICK_MILLIS, linkRate / 4 / context.getVoterCount());
     }
 
     /** All home nodes together may begin with what the quorum can move in one period of the block window, up to one full block. */
@@ -390,7 +390,7 @@ public final class Forwarder {
                 + sharedInitialBytes
                         * periodMillis
                         / Math.max(periodMillis, timeouts.getTransferMillis(Limits.MAX_PAYLOAD_BYTES) / 2)
-                        / weightByMember.length;
+                        / context.getVoterCount();
     }
 
     /**
@@ -440,7 +440,7 @@ public final class Forwarder {
                 && totalWeight
                         < 2 * DeliveryWindow.MAX_BYTES
                                 + OTHER_MEMBER_BYTES
-                                + context.others.size() * RESERVED_MEMBER_BYTES
+                                + context.getOtherVoters().size() * RESERVED_MEMBER_BYTES
                 && tree.getRoot().findContinuation(bundle) != null
                 && queue.findRun(tree.getRoot(), bundle.getProducer(), 1).isEmpty();
     }

@@ -13,6 +13,7 @@ import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /**
@@ -121,7 +122,7 @@ public final class InclusionTimers {
         this.votes = votes;
         this.health = health;
         this.timeouts = timeouts;
-        this.offeredMillisBySender = new long[context.getCommittee().getMemberCount() + 1];
+        this.offeredMillisBySender = new long[Limits.MAX_MEMBER_COUNT + 1];
         this.inheritedMillisBySender = new long[offeredMillisBySender.length];
     }
 

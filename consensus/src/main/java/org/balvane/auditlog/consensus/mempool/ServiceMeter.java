@@ -54,9 +54,8 @@ public final class ServiceMeter {
         this.estimator = estimator;
         this.health = health;
         this.timeouts = timeouts;
-        this.costByMember = Stream.generate(SlidingSum::new)
-                .limit(context.getCommittee().getMemberCount())
-                .toList();
+        this.costByMember =
+                Stream.generate(SlidingSum::new).limit(Limits.MAX_MEMBER_COUNT).toList();
         this.recentCostByMember =
                 Stream.generate(SlidingSum::new).limit(costByMember.size()).toList();
         this.runLimitMillis = new long[costByMember.size()];
@@ -81,7 +80,10 @@ public final class ServiceMeter {
 
     public void tick() {
         long now = context.getTimeMillis();
-        totalCost = costByMember.stream().mapToLong(this::getWindowSum).sum();
+        totalCost = costByMember.stream()
+                .limit(context.getSlotCount())
+                .mapToLong(this::getWindowSum)
+                .sum();
         recentMillis = Math.min(timeouts.getTurnaroundMillis(0), LedgerState.WINDOW_MILLIS) / 2;
         recentCostByMember.forEach(this::getTurnaroundSum);
         if (estimator.areProcessorsSaturated()) {
@@ -150,7 +152,7 @@ public final class ServiceMeter {
     }
 
     long getEqualShareBytes() {
-        return totalCost / costByMember.size();
+        return totalCost / context.getVoterCount();
     }
 
     /**

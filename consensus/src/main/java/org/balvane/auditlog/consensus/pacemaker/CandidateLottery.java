@@ -150,7 +150,7 @@ public final class CandidateLottery {
 
     private boolean isEligible(int member) {
         BlockHeader newest = head.getHeader();
-        return context.getCommittee().hasMember(member)
+        return context.getCommittee().isVoter(member)
                 && member != newest.leader()
                 && newest.summary().eligible().contains(member)
                 && !convictions.isConvicted(member);

@@ -142,7 +142,7 @@ public final class HandoverPolicy {
                 // Liars and a few broken links are too few for this.
                 || isPartlyCutOff(context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit());
         lastingSlowness.update(isSlow || isLinkInsufficient);
-        lastingMinority.update(isPartlyCutOff(context.getCommittee().getMemberCount() - context.getQuorum()));
+        lastingMinority.update(isPartlyCutOff(context.getVoterCount() - context.getQuorum()));
         degraded.update((isSlow && isSlowerThanQuorum(ownHopMillis)) || isLinkInsufficient);
         // Every node writes the same bytes, so leading does not slow a disk, and that cause needs no backoff.
         boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS
@@ -182,7 +182,8 @@ public final class HandoverPolicy {
 
     /** Returns whether relays keep this node's blocks committing, although over {@code maxSilentCount} peers cannot reach it. */
     private boolean isPartlyCutOff(int maxSilentCount) {
-        int silentCount = context.others.subtract(progress.getReachable()).size();
+        int silentCount =
+                context.getOtherVoters().subtract(progress.getReachable()).size();
         return silentCount > maxSilentCount
                 && context.getTimeMillis() - committer.getCommittedMillis()
                         < DEGRADED_FOR_MILLIS - ProgressTracker.SILENCE_MILLIS;
@@ -200,9 +201,9 @@ public final class HandoverPolicy {
     }
 
     private boolean isLosingPackets() {
-        int memberCount = context.getCommittee().getMemberCount();
-        MemberSet lossy = MemberSet.select(
-                memberCount, member -> estimator.getSample(member).lossRate() > CongestionController.LOSS_THRESHOLD);
+        MemberSet lossy = context.getCommittee()
+                .getVoters()
+                .filter(member -> estimator.getSample(member).lossRate() > CongestionController.LOSS_THRESHOLD);
         return lossy.size() > context.getCommittee().getFaultLimit();
     }
 

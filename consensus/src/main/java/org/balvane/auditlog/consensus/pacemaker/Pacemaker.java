@@ -252,9 +252,7 @@ public final class Pacemaker {
             return TermEndCause.LEADER_RESTARTED;
         } else if (isPeer && health.isRunning() && (progress.isDisconnected(candidate) || hasFallenSilent(candidate))) {
             return TermEndCause.NO_PROGRESS;
-        } else if (isSilent
-                && 2 * terms.countSuspicions(createComplaint())
-                        > context.getCommittee().getMemberCount()) {
+        } else if (isSilent && 2 * terms.countSuspicions(createComplaint()) > context.getVoterCount()) {
             // The health clock of a starved node runs slowly, and a minimal quorum would wait for it to notice a crash.
             return TermEndCause.NO_PROGRESS;
         }

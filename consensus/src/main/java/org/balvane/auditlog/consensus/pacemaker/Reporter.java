@@ -13,6 +13,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
@@ -81,7 +82,7 @@ public final class Reporter {
         this.records = records;
         this.escalator = escalator;
         this.recovery = recovery;
-        this.freshCounts = new int[context.getCommittee().getMemberCount()];
+        this.freshCounts = new int[Limits.MAX_MEMBER_COUNT];
         this.laggingCounts = new int[freshCounts.length];
     }
 
@@ -154,7 +155,7 @@ public final class Reporter {
             return;
         }
         sampleCount++;
-        for (int member : context.others) {
+        for (int member : context.getOtherVoters()) {
             long lagMillis = progress.getLagMillis(member);
             freshCounts[member] += lagMillis <= ProgressTracker.MAX_LAG_MILLIS / 2 ? 1 : 0;
             laggingCounts[member] += lagMillis > ProgressTracker.MAX_LAG_MILLIS ? 1 : 0;
@@ -188,6 +189,6 @@ public final class Reporter {
     }
 
     private MemberSet selectMajority(int[] counts) {
-        return MemberSet.select(counts.length, member -> member != context.self && 2 * counts[member] > sampleCount);
+        return context.getOtherVoters().filter(member -> 2 * counts[member] > sampleCount);
     }
 }

@@ -72,7 +72,7 @@ public final class Retransmitter {
                                         >= window.getBlockMillis() + intervalMillis))) {
             sentMillis = now;
             status.probeSome();
-            resendVotes(context.others);
+            resendVotes(context.getOtherVoters());
             elector.resendVote();
         }
     }

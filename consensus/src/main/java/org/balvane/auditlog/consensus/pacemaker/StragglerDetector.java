@@ -117,7 +117,7 @@ public final class StragglerDetector {
 
         BlockHeader certified = head.getHeader();
         MemberSet lagging = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
-        MemberSet saturated = MemberSet.select(context.getCommittee().getMemberCount(), estimator::isSaturated);
+        MemberSet saturated = context.getCommittee().getVoters().filter(estimator::isSaturated);
         stragglers = stragglers.union(lagging).union(saturated).intersect(progress.getReachable());
         int leader = isStarting ? votes.getLeader() : certified.leader();
         if (leader != context.self && !progress.isReachable(leader)) {

@@ -1,7 +1,9 @@
 package org.balvane.auditlog.consensus.progress;
 
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.function.IntToDoubleFunction;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 
 /**
@@ -9,7 +11,7 @@ import org.balvane.auditlog.format.MemberSet;
  * as far as the rate at which this node sent to those peers explains them.
  */
 final class DeliveryEstimator {
-    private final int faultLimit;
+    private final IntSupplier faultLimit;
     private final long[] sentBytes;
 
     /** A report covers part of what was sent in the previous sample. */
@@ -17,10 +19,10 @@ final class DeliveryEstimator {
 
     private long sampleMillis = 1;
 
-    DeliveryEstimator(int memberCount, int faultLimit) {
+    DeliveryEstimator(IntSupplier faultLimit) {
         this.faultLimit = faultLimit;
-        this.sentBytes = new long[memberCount];
-        this.previousSendRates = new double[memberCount];
+        this.sentBytes = new long[Limits.MAX_MEMBER_COUNT];
+        this.previousSendRates = new double[Limits.MAX_MEMBER_COUNT];
     }
 
     void recordSent(int recipient, int byteCount) {
@@ -39,7 +41,7 @@ final class DeliveryEstimator {
                 .mapToDouble(getReportedRate)
                 .sorted()
                 .toArray();
-        int trimmedCount = Math.min(faultLimit, (rates.length - 1) / 2);
+        int trimmedCount = Math.min(faultLimit.getAsInt(), (rates.length - 1) / 2);
 
         double sum = 0;
         for (int member : peers) {

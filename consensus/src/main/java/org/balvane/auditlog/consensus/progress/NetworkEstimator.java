@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.progress;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -10,6 +11,8 @@ import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +33,9 @@ public final class NetworkEstimator {
     private static final int SATURATED_LOOP_DELAY_MICROS = 8000;
 
     private final long bootId;
-    private final int quorum;
+    private final IntSupplier voterCount;
     private final PeerPath[] paths;
     private final LoopDelayMeter ownLoopDelay = new LoopDelayMeter();
-    private final int faultLimit;
     private final DeliveryEstimator delivery;
     private MemberSet peers = MemberSet.EMPTY;
     private long hopMillis;
@@ -48,12 +50,11 @@ public final class NetworkEstimator {
     private long ownPacingRate = Integer.MAX_VALUE;
     private long peerPacingRate = Integer.MAX_VALUE;
 
-    public NetworkEstimator(int memberCount, int quorum, long bootId) {
+    public NetworkEstimator(IntSupplier voterCount, long bootId) {
         this.bootId = bootId;
-        this.quorum = quorum;
-        this.faultLimit = memberCount - quorum;
-        this.delivery = new DeliveryEstimator(memberCount, faultLimit);
-        this.paths = new PeerPath[memberCount];
+        this.voterCount = voterCount;
+        this.delivery = new DeliveryEstimator(this::getFaultLimit);
+        this.paths = new PeerPath[Limits.MAX_MEMBER_COUNT];
 
         Arrays.setAll(paths, _ -> new PeerPath());
     }
@@ -118,10 +119,10 @@ public final class NetworkEstimator {
         quorumWorkMillis = Math.min(
                 ProgressTracker.MAX_LAG_MILLIS,
                 Math.max(ownWorkMillis, selectQuorumValue(path -> getClaim(path, Heartbeat::workMillis, 0))));
-        peerHopMillis = computeHopMillis(quorum - 1, 0);
-        hopMillis = computeHopMillis(quorum - 1, ownWorkMillis);
+        peerHopMillis = computeHopMillis(getQuorum() - 1, 0);
+        hopMillis = computeHopMillis(getQuorum() - 1, ownWorkMillis);
         // A leader compares it with its median peer. At a lower rank, each member could seem slower than the others.
-        reportedHopMillis = computeHopMillis(Math.max(quorum - 2, (peers.size() + 1) / 2), ownWorkMillis);
+        reportedHopMillis = computeHopMillis(Math.max(getQuorum() - 2, (peers.size() + 1) / 2), ownWorkMillis);
         peerPacingRate = peers.isEmpty()
                 ? Integer.MAX_VALUE
                 : -selectQuorumValue(path -> -getClaim(path, Heartbeat::pacingRate, Integer.MAX_VALUE));
@@ -245,7 +246,7 @@ public final class NetworkEstimator {
 
     /** Returns whether the peers whose heartbeats satisfy {@code condition} are most of the active members, and of a quorum. */
     public boolean isMajority(Predicate<Heartbeat> condition) {
-        return 2 * countPeers(condition) > Math.max(quorum, peers.size() + 1);
+        return 2 * countPeers(condition) > Math.max(getQuorum(), peers.size() + 1);
     }
 
     /** Returns how many peers' newest heartbeats satisfy {@code condition}. */
@@ -265,7 +266,7 @@ public final class NetworkEstimator {
         List<PeerPath> best = Arrays.stream(peers.toArray())
                 .mapToObj(member -> paths[member])
                 .sorted(Comparator.comparingDouble(PeerPath::getLossRate))
-                .limit(quorum - 1)
+                .limit(getQuorum() - 1)
                 .toList();
         // A full buffer drops the heartbeats to the same peers each time, so a late round needs fewer reports.
         boolean isLate = nowMillis - sinceMillis > 2 * (hopMillis + 3 * Context.TICK_MILLIS);
@@ -321,11 +322,11 @@ public final class NetworkEstimator {
     }
 
     private int getMajorityRank() {
-        return Math.max(1, peers.size() - Math.max(peers.size() / 2, faultLimit + 1));
+        return Math.max(1, peers.size() - Math.max(peers.size() / 2, getFaultLimit() + 1));
     }
 
     private long selectQuorumValue(ToLongFunction<PeerPath> getValue) {
-        return selectValue(quorum - 1, getValue);
+        return selectValue(getQuorum() - 1, getValue);
     }
 
     /** Returns the value at {@code rank}, from 1 for the smallest; the largest if there are fewer peers, or 0 if there are none. */
@@ -340,5 +341,13 @@ public final class NetworkEstimator {
     private static long getClaim(PeerPath path, ToLongFunction<Heartbeat> getField, long defaultValue) {
         Heartbeat heartbeat = path.findNewest();
         return heartbeat == null ? defaultValue : getField.applyAsLong(heartbeat);
+    }
+
+    private int getQuorum() {
+        return Configuration.computeQuorum(voterCount.getAsInt());
+    }
+
+    private int getFaultLimit() {
+        return voterCount.getAsInt() - getQuorum();
     }
 }

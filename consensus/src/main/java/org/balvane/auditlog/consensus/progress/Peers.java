@@ -17,6 +17,7 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.PeerClaims;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +71,7 @@ public final class Peers implements PeerClaims {
         this.progress = progress;
         this.head = head;
         this.window = window;
-        this.peers = Stream.generate(Peer::new)
-                .limit(context.getCommittee().getMemberCount())
-                .toList();
+        this.peers = Stream.generate(Peer::new).limit(Limits.MAX_MEMBER_COUNT).toList();
         peers.get(context.self).bootId = context.config.bootId();
     }
 
@@ -87,18 +86,12 @@ public final class Peers implements PeerClaims {
     }
 
     public MemberSet select(Predicate<Peer> predicate) {
-        MemberSet selected = MemberSet.EMPTY;
-        for (int member = 0; member < peers.size(); member++) {
-            if (member != context.self && predicate.test(peers.get(member))) {
-                selected = selected.with(member);
-            }
-        }
-        return selected;
+        return context.getOtherVoters().filter(member -> predicate.test(peers.get(member)));
     }
 
     /** Returns the reachable peers that are not muted. */
     public MemberSet getUsable() {
-        return progress.getReachable().subtract(MemberSet.select(peers.size(), context::isMuted));
+        return progress.getReachable().filter(member -> !context.isMuted(member));
     }
 
     @Override

@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 
 /** The one definition of lag: classifies each node, this one included, by the heights that it has claimed. */
@@ -27,7 +29,7 @@ public final class ProgressTracker {
     private final boolean[] isDisconnected;
     private final long[] reachedHeights;
     private final VoteMatcher votes;
-    private final MemberSet others;
+    private final Supplier<MemberSet> otherVoters;
     private final LongSupplier clock;
     private final Map<PeerState, MemberSet> peersByState = new EnumMap<>(PeerState.class);
 
@@ -44,12 +46,12 @@ public final class ProgressTracker {
     /** The peers that have not voted in time for any block since then. */
     private MemberSet nonVoters = MemberSet.EMPTY;
 
-    public ProgressTracker(int memberCount, int self, LongSupplier clock) {
-        this.heardMillis = new long[memberCount];
-        this.reachedHeights = new long[memberCount];
-        this.votes = new VoteMatcher(memberCount);
-        this.isDisconnected = new boolean[memberCount];
-        this.others = MemberSet.ofAll(memberCount).without(self);
+    public ProgressTracker(Supplier<MemberSet> otherVoters, LongSupplier clock) {
+        this.heardMillis = new long[Limits.MAX_MEMBER_COUNT];
+        this.reachedHeights = new long[Limits.MAX_MEMBER_COUNT];
+        this.votes = new VoteMatcher(Limits.MAX_MEMBER_COUNT);
+        this.isDisconnected = new boolean[Limits.MAX_MEMBER_COUNT];
+        this.otherVoters = otherVoters;
         this.clock = clock;
         Arrays.fill(heardMillis, Context.NEVER);
     }
@@ -119,7 +121,7 @@ public final class ProgressTracker {
         }
 
         peersByState.clear();
-        for (int member : others) {
+        for (int member : otherVoters.get()) {
             peersByState.merge(
                     isReachable(member) ? classify(reachedHeights[member]) : PeerState.UNREACHABLE,
                     MemberSet.of(member),
@@ -130,7 +132,7 @@ public final class ProgressTracker {
     /** Notes that the shard waits for more votes than the current peers cast. */
     public void recordStall() {
         stalledHeight = certifiedHeight;
-        nonVoters = others;
+        nonVoters = otherVoters.get();
     }
 
     /**
@@ -169,8 +171,7 @@ public final class ProgressTracker {
     /** Returns the current peers whose votes, and not only their claims, keep up with the checkpoints. */
     public MemberSet getVoters() {
         return getPeers(PeerState.CURRENT)
-                .intersect(MemberSet.select(
-                        heardMillis.length, member -> classify(votes.getVotedHeight(member)) == PeerState.CURRENT));
+                .filter(member -> classify(votes.getVotedHeight(member)) == PeerState.CURRENT);
     }
 
     public boolean isReachable(int member) {
@@ -179,8 +180,7 @@ public final class ProgressTracker {
 
     public MemberSet getReachable() {
         long sinceMillis = clock.getAsLong() - SILENCE_MILLIS;
-        return MemberSet.select(
-                heardMillis.length, member -> !isDisconnected[member] && heardMillis[member] >= sinceMillis);
+        return otherVoters.get().filter(member -> !isDisconnected[member] && heardMillis[member] >= sinceMillis);
     }
 
     public long getSilenceMillis(int member) {

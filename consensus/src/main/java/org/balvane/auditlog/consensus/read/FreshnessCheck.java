@@ -14,7 +14,6 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.BlockId;
-import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PrepareCertificate;
 
 /**
@@ -106,8 +105,7 @@ public final class FreshnessCheck {
             } else if (now - round.sentMillis >= timeouts.getRetransmissionMillis()) {
                 round.sentMillis = now;
                 context.send(
-                        MemberSet.select(
-                                context.getCommittee().getMemberCount(), member -> !round.locks.containsKey(member)),
+                        context.getCommittee().getVoters().filter(member -> !round.locks.containsKey(member)),
                         new LockRequest(entry.getKey()));
             }
         }

@@ -184,11 +184,12 @@ public final class Recovery {
                 requestedMillis = now;
                 // While this node is catching up, its own lag explains a pending lock.
                 MemberSet skipped = tree.getRootHeight() < targetHeight ? intactAnswered : getCountedPeers();
-                context.send(context.others.subtract(skipped), new RecoveryRequest(context.config.bootId()));
+                context.send(context.getOtherVoters().subtract(skipped), new RecoveryRequest(context.config.bootId()));
             }
         }
         if (quorumMillis <= now
-                && (answered.equals(context.others) || now - quorumMillis >= timeouts.getRetransmissionMillis())
+                && (answered.equals(context.getOtherVoters())
+                        || now - quorumMillis >= timeouts.getRetransmissionMillis())
                 && isCaughtUp()) {
             votes.trustBlankDisk();
             votes.allowWrites();

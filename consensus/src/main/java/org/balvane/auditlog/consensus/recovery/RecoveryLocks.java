@@ -31,7 +31,7 @@ final class RecoveryLocks {
 
     /** Returns the peers whose reported lock this node has not reached. */
     MemberSet getPendingPeers() {
-        return MemberSet.select(context.getCommittee().getMemberCount(), pendingLocks::containsKey);
+        return context.getCommittee().getVoters().filter(pendingLocks::containsKey);
     }
 
     void clear() {

@@ -14,6 +14,7 @@ import org.balvane.auditlog.consensus.ReplicaStore;
 import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.PublicKey;
@@ -39,7 +40,6 @@ public final class Context {
     public final ReplicaStore store;
     public final ReplicaListener listener;
     public final int self;
-    public final MemberSet others;
     public final RandomGenerator random;
 
     private final ReplicaHost host;
@@ -50,6 +50,7 @@ public final class Context {
     private BiConsumer<MemberSet, Message> outlet;
     private Runnable advance = () -> {};
     private Committee committee;
+    private MemberSet otherVoters;
     private @Nullable Signer signer;
     private boolean recovered;
     private boolean changed;
@@ -65,9 +66,9 @@ public final class Context {
         this.listener = listener;
         this.self = config.member();
         this.committee = config.genesis().getCommittee(config.shard());
-        this.others = MemberSet.ofAll(committee.getMemberCount()).without(self);
+        this.otherVoters = committee.getVoters().without(self);
         this.random = new SplittableRandom(config.bootId());
-        this.mutedUntilMillis = new long[committee.getMemberCount()];
+        this.mutedUntilMillis = new long[Limits.MAX_MEMBER_COUNT];
         Arrays.fill(mutedUntilMillis, NEVER);
     }
 
@@ -95,6 +96,19 @@ public final class Context {
         return committee.getEpoch();
     }
 
+    /** Like n, q and f, this belongs to the current epoch, so no part may store it. Tables by member have {@link Limits#MAX_MEMBER_COUNT} rows. */
+    public MemberSet getOtherVoters() {
+        return otherVoters;
+    }
+
+    public int getVoterCount() {
+        return committee.configuration().getVoterCount();
+    }
+
+    public int getSlotCount() {
+        return committee.configuration().getSlotCount();
+    }
+
     public int getQuorum() {
         return committee.getQuorum();
     }
@@ -106,6 +120,7 @@ public final class Context {
 
     public void setCommittee(Committee newCommittee) {
         committee = newCommittee;
+        otherVoters = committee.getVoters().without(self);
         signer = null;
         if (!selectSigner()) {
             listener.onWarning(
@@ -148,14 +163,14 @@ public final class Context {
     }
 
     public void send(MemberSet recipients, Message message) {
-        MemberSet remote = recipients.intersect(others);
+        MemberSet remote = recipients.intersect(otherVoters);
         if (!remote.isEmpty()) {
             outlet.accept(remote, message);
         }
     }
 
     public void broadcast(Message message) {
-        outlet.accept(others, message);
+        outlet.accept(otherVoters, message);
     }
 
     /** Mutes a peer whose message no honest node sends, which bounds the work that it can cause. */

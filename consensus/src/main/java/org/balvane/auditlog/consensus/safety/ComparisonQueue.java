@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Evidence;
@@ -58,14 +59,14 @@ final class ComparisonQueue {
 
     record GroupKey(int sender, Cause cause) {}
 
-    private final int capacity;
+    private final IntSupplier capacity;
     private final HeaderIndex index = new HeaderIndex();
     private final NavigableMap<BlockHeader, Entry> entriesBySlot = new TreeMap<>(HeaderIndex.SLOT_ORDER);
 
     /** No group is empty. They are in the order of their turns to read. */
     private final SequencedMap<GroupKey, NavigableSet<HeldHeader>> groups = new LinkedHashMap<>();
 
-    ComparisonQueue(int capacity) {
+    ComparisonQueue(IntSupplier capacity) {
         this.capacity = capacity;
     }
 
@@ -88,7 +89,7 @@ final class ComparisonQueue {
         index.add(held.signed);
         groups.computeIfAbsent(new GroupKey(sender, cause), _ -> new TreeSet<>(cause.getOrder()))
                 .add(held);
-        if (entriesBySlot.size() > capacity) {
+        if (entriesBySlot.size() > capacity.getAsInt()) {
             remove(groups.values().stream()
                     .max(Comparator.comparingInt(NavigableSet::size))
                     .orElseThrow()

@@ -15,6 +15,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Candidacy;
 import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.TermVote;
 import org.balvane.auditlog.format.VerificationException;
@@ -33,7 +34,7 @@ public final class Elector {
     private final Convictions convictions;
     private final BooleanSupplier isInRecoveredTerm;
     private final IntSupplier lotteryWinner;
-    private final LeaderRing ring;
+    private LeaderRing ring;
     private final Map<Integer, TermVote> receivedVotes = new TreeMap<>();
 
     /** The verified certificates of the received votes' locks, except some that are below {@link #highestLock}. */
@@ -65,7 +66,7 @@ public final class Elector {
         this.convictions = convictions;
         this.isInRecoveredTerm = isInRecoveredTerm;
         this.lotteryWinner = lotteryWinner;
-        this.ring = new LeaderRing(context.getOrigin(), context.getCommittee().getMemberCount());
+        this.ring = new LeaderRing(context.getOrigin(), context.getCommittee().getVoters());
     }
 
     /** Returns the term's leader or expected leader, or -1 if this node lacks the proof of a term that it knows has begun. */
@@ -80,7 +81,7 @@ public final class Elector {
             return -1;
         }
         int winner = lotteryWinner.getAsInt();
-        return winner >= 0 ? winner : ring.getCandidate(head.getHeader(), votes.getTerm());
+        return winner >= 0 ? winner : getRing().getCandidate(head.getHeader(), votes.getTerm());
     }
 
     public void onTermChange() {
@@ -192,5 +193,13 @@ public final class Elector {
 
     private Candidacy getOwnCandidacy() {
         return new Candidacy(context.getEpoch(), votes.getTerm(), context.self, context.config.bootId());
+    }
+
+    private LeaderRing getRing() {
+        MemberSet voters = context.getCommittee().getVoters();
+        if (!ring.getVoters().equals(voters)) {
+            ring = new LeaderRing(context.getOrigin(), voters);
+        }
+        return ring;
     }
 }

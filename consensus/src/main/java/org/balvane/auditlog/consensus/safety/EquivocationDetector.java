@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -57,10 +58,10 @@ public final class EquivocationDetector {
         this.context = context;
         this.tree = tree;
         this.convictions = convictions;
-        int capacity = context.getCommittee().getMemberCount() * BlockTree.MAX_PROPOSAL_DEPTH;
+        IntSupplier capacity = () -> context.getVoterCount() * BlockTree.MAX_PROPOSAL_DEPTH;
         queue = new ComparisonQueue(capacity);
         unverified = new UnverifiedHeaders(capacity);
-        terms = new TermIndex(capacity);
+        terms = new TermIndex(capacity.getAsInt());
         writer = new HeaderWriter(context, tree, this::streamHeaders, unverified, getRepairMillis);
         terms.add(tree.getRoot().getHeader(), null);
     }
@@ -93,7 +94,7 @@ public final class EquivocationDetector {
     void addRelayedHeader(int sender, SignedHeader signed) {
         BlockHeader header = signed.header();
         if (!header.origin().equals(context.getOrigin())
-                || !context.getCommittee().hasMember(header.leader())) {
+                || !context.getCommittee().hasSlot(header.leader())) {
             return;
         }
         if (header.epoch() > context.getEpoch()) {
@@ -149,7 +150,7 @@ public final class EquivocationDetector {
 
     /** Takes one header per member and tick, which bounds the time of the signature checks. */
     private void verifyReachedHeaders() {
-        for (int count = 0; count < context.getCommittee().getMemberCount(); count++) {
+        for (int count = 0; count < context.getVoterCount(); count++) {
             UnverifiedHeaders.Entry entry = unverified.pollVerifiable(context.getEpoch());
             if (entry == null) {
                 return;

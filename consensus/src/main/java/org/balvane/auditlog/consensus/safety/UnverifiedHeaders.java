@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.SignedHeader;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class UnverifiedHeaders {
     record Entry(HeldHeader held, int sender) {}
 
-    private final int capacity;
+    private final IntSupplier capacity;
     private final Set<SignedHeader> headers = new HashSet<>();
 
     /** No group is empty. They are in the order of their turns. */
     private final SequencedMap<Integer, NavigableSet<HeldHeader>> groupsBySender = new LinkedHashMap<>();
 
-    UnverifiedHeaders(int capacity) {
+    UnverifiedHeaders(IntSupplier capacity) {
         this.capacity = capacity;
     }
 
@@ -37,7 +38,7 @@ final class UnverifiedHeaders {
         groupsBySender
                 .computeIfAbsent(sender, _ -> new TreeSet<>(HeldHeader.LOG_ORDER))
                 .add(held);
-        if (headers.size() > capacity) {
+        if (headers.size() > capacity.getAsInt()) {
             Map.Entry<Integer, NavigableSet<HeldHeader>> largest = groupsBySender.entrySet().stream()
                     .max(Comparator.comparingInt(group -> group.getValue().size()))
                     .orElseThrow();

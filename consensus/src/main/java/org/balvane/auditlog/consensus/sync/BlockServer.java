@@ -29,6 +29,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
@@ -74,7 +75,7 @@ public final class BlockServer {
                 MemoryBudget.getMaxBlockCount(context),
                 peer -> hasRoom.test(peer) && !snapshotRequesters.contains(peer),
                 this::serveRead);
-        snapshotSentMillis = new long[context.getCommittee().getMemberCount()];
+        snapshotSentMillis = new long[Limits.MAX_MEMBER_COUNT];
     }
 
     public void onCheckpoint(List<Block> blocks) {

@@ -186,11 +186,12 @@ final class BlockSync {
      * member count, and the other nodes wait one timeout for those to announce it in their votes.
      */
     private boolean isAwaitingMoreHolders(PendingBlock block, MemberSet holders) {
-        int memberCount = context.getCommittee().getMemberCount();
-        int rank = Math.floorMod(context.self + block.getHeight(), memberCount);
+        int voterCount = context.getVoterCount();
+        int rank =
+                Math.floorMod(context.getCommittee().getVoters().getRank(context.self) + block.getHeight(), voterCount);
         return block.getPayloadLength() > RequestWindow.MIN_BYTES
                 && !holders.isEmpty()
-                && rank >= holders.size() * Math.sqrt(memberCount)
+                && rank >= holders.size() * Math.sqrt(voterCount)
                 && scheduler.isNew(ItemKey.ofPayload(block.getKey()), holders.toArray()[0]);
     }
 }

@@ -25,7 +25,7 @@ final class MemoryBudget {
 
     /** Returns the length of a range. Its requester holds all of its blocks until the checkpoint at its end. */
     static int getRangeBlockCount(Context context) {
-        return Math.min(RANGE_BLOCKS_PER_PEER * context.others.size(), BlockTree.MAX_PROPOSAL_DEPTH);
+        return Math.min(RANGE_BLOCKS_PER_PEER * context.getOtherVoters().size(), BlockTree.MAX_PROPOSAL_DEPTH);
     }
 
     static int getMaxBlockCount(Context context) {

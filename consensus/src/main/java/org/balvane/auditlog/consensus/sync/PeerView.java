@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.sync;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 
 /** What the sync package uses of this node's knowledge about its peers. */
@@ -16,7 +17,7 @@ final class PeerView implements RequestScheduler.Network {
         this.context = context;
         this.peers = peers;
         this.estimator = estimator;
-        this.leastRoundTripMillis = new long[context.getCommittee().getMemberCount()];
+        this.leastRoundTripMillis = new long[Limits.MAX_MEMBER_COUNT];
     }
 
     @Override
@@ -41,7 +42,7 @@ final class PeerView implements RequestScheduler.Network {
 
     /** After a pause of this node the smoothed round trips include that pause, so the least samples replace them. */
     void onPause() {
-        for (int peer : context.others) {
+        for (int peer : context.getOtherVoters()) {
             leastRoundTripMillis[peer] =
                     Math.min(getLeastRoundTripMillis(peer), estimator.getLeastRoundTripMillis(peer));
         }

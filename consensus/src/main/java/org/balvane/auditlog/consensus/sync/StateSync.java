@@ -23,6 +23,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.SignedHeader;
 
 /**
@@ -54,7 +55,7 @@ public final class StateSync {
         this.context = context;
         this.votes = votes;
         view = new PeerView(context, peers, estimator);
-        scheduler = new RequestScheduler<>(context.getCommittee().getMemberCount(), view, context.random);
+        scheduler = new RequestScheduler<>(Limits.MAX_MEMBER_COUNT, view, context.random);
         backlog = new BacklogMonitor(context, view, tree, head);
         snapshots = new SnapshotSync(context, view, scheduler, tree, head, committer, backlog);
         ranges = new RangeSync(context, view, scheduler, tree, head, committer);

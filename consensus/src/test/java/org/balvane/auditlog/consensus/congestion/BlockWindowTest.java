@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 class BlockWindowTest {
     private static final long BLOCK_BYTES = 100_000;
     private static final long BYTES_PER_MILLISECOND = BLOCK_BYTES / 10;
-    private final NetworkEstimator estimator = new NetworkEstimator(7, 5, 1);
+    private final NetworkEstimator estimator = new NetworkEstimator(() -> 7, 1);
     private long nowMillis = 10_000;
-    private final BlockWindow window = new BlockWindow(7, () -> nowMillis, estimator);
+    private final BlockWindow window = new BlockWindow(() -> 7, () -> nowMillis, estimator);
 
     @Test
     void unqueuedWindowHoldsThreeTimesTheBlockTimeAndATick() {

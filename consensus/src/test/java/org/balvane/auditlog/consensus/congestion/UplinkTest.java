@@ -168,7 +168,7 @@ class UplinkTest {
         peerLoopDelayMicros = 10_000;
         offerLoad(0, 200);
         for (int count = 0; count < 50; count++) {
-            uplink.send(node.context.others, createData());
+            uplink.send(node.context.getOtherVoters(), createData());
         }
         node.host.runFor(0);
         transmissions.clear();
@@ -202,20 +202,21 @@ class UplinkTest {
 
     /** Broadcasts at {@code rate} while under a tick of data waits. Returns the elapsed time, which is at most 10 s. */
     private long offerLoadUntil(int rate, BooleanSupplier condition) {
-        long broadcastBytes = (long) createData().estimateWireBytes() * node.context.others.size();
+        long broadcastBytes = (long) createData().estimateWireBytes()
+                * node.context.getOtherVoters().size();
         long dueBytes = 0;
         long elapsedMillis = 0;
         for (; elapsedMillis < 10_000 && !condition.getAsBoolean(); elapsedMillis++) {
             for (dueBytes += rate; dueBytes >= broadcastBytes; dueBytes -= broadcastBytes) {
                 if (uplink.getBacklogMillis(Priority.REPAIR) < Context.TICK_MILLIS) {
-                    uplink.send(node.context.others, createData());
+                    uplink.send(node.context.getOtherVoters(), createData());
                 }
             }
             if (node.host.getTimeMillis() % Context.TICK_MILLIS == 0) {
-                node.estimator.update(node.context.others, 0);
+                node.estimator.update(node.context.getOtherVoters(), 0);
                 uplink.tick();
                 // As in a busy shard, each commit vote takes a heartbeat along.
-                uplink.send(node.context.others, new Commit(new BlockId(0, 1, 1, Hash.ZERO)));
+                uplink.send(node.context.getOtherVoters(), new Commit(new BlockId(0, 1, 1, Hash.ZERO)));
             }
             node.host.runFor(1);
         }

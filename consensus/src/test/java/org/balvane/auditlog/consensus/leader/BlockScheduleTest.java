@@ -86,14 +86,14 @@ class BlockScheduleTest {
     @ParameterizedTest
     @CsvSource({"1000, 25", "5000, 60", "40000, 125"})
     void intervalFollowsTheWaitForAProcessor(int loopDelayMicros, long expectedMillis) {
-        node.measurePeers(node.context.others, new Figures(60, 0, loopDelayMicros, Integer.MAX_VALUE));
+        node.measurePeers(node.context.getOtherVoters(), new Figures(60, 0, loopDelayMicros, Integer.MAX_VALUE));
 
         assertThat(getIntervalMillis()).isEqualTo(expectedMillis);
     }
 
     @Test
     void onlyFullBlocksWithAFullQueueIgnoreThatWait() {
-        node.measurePeers(node.context.others, new Figures(60, 0, 5000, Integer.MAX_VALUE));
+        node.measurePeers(node.context.getOtherVoters(), new Figures(60, 0, 5000, Integer.MAX_VALUE));
         dissemination.maxPayloadBytes = 50_000;
         BlockHeader full = proposeBlock(50_000).getHeader();
 
@@ -191,13 +191,13 @@ class BlockScheduleTest {
     }
 
     private void narrowLinks() {
-        node.measurePeers(node.context.others, new Figures(60, 0, 0, 4000));
+        node.measurePeers(node.context.getOtherVoters(), new Figures(60, 0, 0, 4000));
     }
 
     /** Makes peers 1 to {@code peerCount} lack a checkpoint that is {@code lagMillis} old, and returns them. */
     private MemberSet delayPeers(int peerCount, long lagMillis) {
         node.progress.update(1, 0, 0);
-        for (int member : node.context.others) {
+        for (int member : node.context.getOtherVoters()) {
             node.progress.recordMessage(member);
             node.progress.recordHeight(member, member <= peerCount ? 0 : 1, 1);
         }

@@ -21,7 +21,7 @@ class TimeoutsTest {
 
     @BeforeEach
     void measureRoundTrips() {
-        node.measurePeers(node.context.others, Figures.ofRoundTrip(60));
+        node.measurePeers(node.context.getOtherVoters(), Figures.ofRoundTrip(60));
     }
 
     @ParameterizedTest
@@ -37,7 +37,7 @@ class TimeoutsTest {
 
     @Test
     void outageCountsAsAHopOfTwoSeconds() {
-        node.measurePeers(node.context.others, Figures.ofRoundTrip(60_000));
+        node.measurePeers(node.context.getOtherVoters(), Figures.ofRoundTrip(60_000));
 
         assertThat(timeouts.getRetransmissionMillis()).isEqualTo(4100);
     }
@@ -59,7 +59,7 @@ class TimeoutsTest {
 
     @Test
     void slowDisksGetOneSyncForEachLargestBundle() {
-        node.measurePeers(node.context.others, new Figures(60, 100, 0, Integer.MAX_VALUE));
+        node.measurePeers(node.context.getOtherVoters(), new Figures(60, 100, 0, Integer.MAX_VALUE));
 
         assertThat(timeouts.getTransferMillis(3L * Limits.MAX_SUBMITTED_BUNDLE_BYTES))
                 .isEqualTo(300);
@@ -68,7 +68,7 @@ class TimeoutsTest {
     @Test
     void failedTermsShortenALeadersTimeoutButNotTheTurnaround() {
         MeasuredNode node = new MeasuredNode(45);
-        node.measurePeers(node.context.others, Figures.ofRoundTrip(60));
+        node.measurePeers(node.context.getOtherVoters(), Figures.ofRoundTrip(60));
         Timeouts timeouts = new Timeouts(node.context, node.estimator, node.uplink);
         long turnaroundMillis = timeouts.getTurnaroundMillis(0);
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 final class LoopDelayTest {
     private static final MemberSet PEERS = MemberSet.ofAll(45).without(0);
 
-    private final NetworkEstimator estimator = new NetworkEstimator(45, 31, 1);
+    private final NetworkEstimator estimator = new NetworkEstimator(() -> 45, 1);
     private long nowMillis;
 
     @Test

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class PathSamplingTest {
     private static final long BOOT_ID = 1;
     private static final long CLOCK_OFFSET_MILLIS = 5000;
-    private final NetworkEstimator estimator = new NetworkEstimator(7, 5, BOOT_ID);
+    private final NetworkEstimator estimator = new NetworkEstimator(() -> 7, BOOT_ID);
 
     @Test
     void twoBadPathsDoNotCount() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProgressTrackerTest {
     private long nowMillis;
     private long height;
-    private final ProgressTracker tracker = new ProgressTracker(4, 0, () -> nowMillis);
+    private final ProgressTracker tracker = new ProgressTracker(() -> MemberSet.of(1, 2, 3), () -> nowMillis);
 
     @ParameterizedTest
     @CsvSource({

@@ -76,7 +76,7 @@ final class Selector {
     }
 
     private static IntStream listCandidates(BlockHeader header, int memberCount) {
-        LeaderRing ring = new LeaderRing(header.origin(), memberCount);
+        LeaderRing ring = new LeaderRing(header.origin(), MemberSet.ofAll(memberCount));
         return LongStream.rangeClosed(1, memberCount)
                 .mapToInt(offset -> ring.getCandidate(header, header.term() + offset))
                 .filter(member -> member != header.leader());

@@ -96,7 +96,7 @@ public final class SimulatedShard {
 
     /** Returns the candidates of the next {@code count} terms. */
     public MemberSet getNextCandidates(int count) {
-        LeaderRing ring = new LeaderRing(newestHeader.origin(), settings.memberCount);
+        LeaderRing ring = new LeaderRing(newestHeader.origin(), MemberSet.ofAll(settings.memberCount));
         return MemberSet.of(IntStream.rangeClosed(1, count)
                 .map(offset -> ring.getCandidate(newestHeader, newestHeader.term() + offset))
                 .toArray());

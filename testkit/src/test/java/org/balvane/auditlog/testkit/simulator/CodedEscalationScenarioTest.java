@@ -68,7 +68,7 @@ class CodedEscalationScenarioTest {
                 });
         List<Piece> pieces = CODE.encodeBatch(liar, List.of(createEscalation(liar, ProducerState.INITIAL, 1000)));
 
-        relays.forEach(relay -> sendPiece(liar, relay, pieces.get(BatchCode.getChunkIndex(relay, liar))));
+        relays.forEach(relay -> sendPiece(liar, relay, pieces.get(getChunkIndex(relay, liar))));
 
         scenario.assertStableFor(3000);
         assertThat(getLoggedCount(liar)).isOne();
@@ -81,14 +81,14 @@ class CodedEscalationScenarioTest {
         MemberSet honest =
                 MemberSet.ofAll(MEMBER_COUNT).subtract(scenario.settings.liars).without(origin);
         for (int relay : scenario.settings.liars) {
-            Piece piece = pieces.get(BatchCode.getChunkIndex(relay, origin));
+            Piece piece = pieces.get(getChunkIndex(relay, origin));
             byte[] data = piece.data().toByteArray();
             data[0]++;
             honest.forEach(
                     member -> sendPiece(relay, member, new Piece(piece.batch(), piece.proof(), Bytes.wrap(data))));
         }
 
-        honest.forEach(relay -> sendPiece(origin, relay, pieces.get(BatchCode.getChunkIndex(relay, origin))));
+        honest.forEach(relay -> sendPiece(origin, relay, pieces.get(getChunkIndex(relay, origin))));
 
         scenario.assertStableFor(3000);
         assertThat(getLoggedCount(origin)).isOne();
@@ -107,7 +107,7 @@ class CodedEscalationScenarioTest {
         for (int index = 0; index < 400; index++) {
             List<Piece> pieces =
                     CODE.encodeBatch(liar, List.of(createEscalation(liar, ProducerState.INITIAL, 30_000 + index)));
-            sendPiece(liar, relay, pieces.get(BatchCode.getChunkIndex(relay, liar)));
+            sendPiece(liar, relay, pieces.get(getChunkIndex(relay, liar)));
             scenario.runFor(10);
         }
 
@@ -149,5 +149,9 @@ class CodedEscalationScenarioTest {
 
     private static ProducerId createProducerId(int member) {
         return new ProducerId(member, 7000, 0);
+    }
+
+    private static int getChunkIndex(int relay, int origin) {
+        return relay < origin ? relay : relay - 1;
     }
 }

@@ -322,7 +322,7 @@ class RegressionTest {
         scenario.runFor(100);
 
         // A restarted node casts no term vote in its recovered term, so this term cannot elect anyone.
-        int candidate = new LeaderRing(scenario.shard.getNewestHeader().origin(), 4)
+        int candidate = new LeaderRing(scenario.shard.getNewestHeader().origin(), MemberSet.ofAll(4))
                 .getCandidate(scenario.shard.getNewestHeader(), 13);
         int[] voters = MemberSet.ofAll(4).without(candidate).toArray();
         scenario.shard.crash(voters[0]);

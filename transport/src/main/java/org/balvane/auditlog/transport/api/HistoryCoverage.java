@@ -78,7 +78,7 @@ public final class HistoryCoverage {
         if (hasHolder) {
             return State.FETCHABLE;
         }
-        if (statuses.size() < configuration.getMemberCount()) {
+        if (statuses.size() < configuration.getVoterCount()) {
             return State.UNREACHABLE;
         }
         return prunedCount > 0 ? State.ARCHIVED : State.UNAVAILABLE;

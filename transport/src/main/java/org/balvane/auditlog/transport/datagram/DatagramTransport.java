@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.coding.ReedSolomon;
 import org.balvane.auditlog.transport.Counters;
@@ -34,11 +35,11 @@ public final class DatagramTransport {
 
     /** Creates a transport that accepts at most {@code messagesPerSecond} from each peer. */
     public DatagramTransport(Endpoint endpoint, int ownMember, int messagesPerSecond) {
-        int memberCount = endpoint.getConfigurations().getNewest().getMemberCount();
+        Configuration configuration = endpoint.getConfigurations().getNewest();
         this.endpoint = endpoint;
         this.ownMember = ownMember;
-        this.limits = PeerLimits.compute(memberCount - 1, messagesPerSecond);
-        this.sessions = new DatagramSession[memberCount];
+        this.limits = PeerLimits.compute(configuration.getVoterCount() - 1, messagesPerSecond);
+        this.sessions = new DatagramSession[configuration.getSlotCount()];
         this.socket = new UdpSocket(endpoint.getEventLoop(), this::readDatagram);
     }
 

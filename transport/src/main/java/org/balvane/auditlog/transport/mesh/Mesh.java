@@ -48,7 +48,6 @@ public final class Mesh {
     private final MeshSettings settings;
     private final MeshListener listener;
     private final @Nullable DatagramTransport datagrams;
-    private final int quorum;
 
     // Indexed by member and by shard. The node's own elements never connect.
     private final Peer[] peers;
@@ -69,12 +68,11 @@ public final class Mesh {
         this.settings = settings;
         this.listener = new GuardedListener(listener, endpoint.getCounters());
         Configuration configuration = endpoint.getConfigurations().getNewest();
-        this.quorum = configuration.getQuorum();
         this.datagrams = settings.useDatagrams()
                 ? new DatagramTransport(
-                        endpoint, node.member(), Peer.getMaxMessageRate(configuration.getMemberCount() - 1))
+                        endpoint, node.member(), Peer.getMaxMessageRate(configuration.getVoterCount() - 1))
                 : null;
-        this.peers = new Peer[configuration.getMemberCount()];
+        this.peers = new Peer[configuration.getSlotCount()];
         this.siblings = new Link[configuration.shardCount()];
         Arrays.setAll(
                 peers, member -> new Peer(endpoint, new Identity.Node(member, node.shard()), this.listener, datagrams));
@@ -111,8 +109,12 @@ public final class Mesh {
     /** Sends {@code message}, which must not change afterwards, to each of {@code recipients} but this node. */
     public void send(MemberSet recipients, TrafficClass trafficClass, int channel, Bytes message) {
         Objects.checkIndex(channel, CHANNEL_COUNT);
-        Protection protection =
-                TrafficPolicy.selectProtection(trafficClass, message.length(), livePeerCount, quorum, conditions);
+        Protection protection = TrafficPolicy.selectProtection(
+                trafficClass,
+                message.length(),
+                livePeerCount,
+                endpoint.getPeerConfiguration().getQuorum(),
+                conditions);
         DatagramMessage datagramMessage = protection == null ? null : new DatagramMessage(channel, message, protection);
         for (int member : recipients.without(self.member()).toArray()) {
             if (datagramMessage == null) {
@@ -168,7 +170,8 @@ public final class Mesh {
 
     /** Closes the connections that hold the most, since a message that is partly written cannot be dropped. */
     private void limitBulkBacklog() {
-        long reservedBytes = TrafficPolicy.getMaxQueuedBytes(TrafficClass.BULK, peers.length - 1);
+        long reservedBytes = TrafficPolicy.getMaxQueuedBytes(
+                TrafficClass.BULK, endpoint.getPeerConfiguration().getVoterCount() - 1);
         while (true) {
             long excessBytes = 0;
             Connection largest = null;

@@ -37,7 +37,6 @@ final class Peer implements ConnectionHandler, SessionListener {
     private final Identity.Node node;
     private final MeshListener listener;
     private final int member;
-    private final int peerCount;
     private final LoopBudget.Account account;
     private final Link control;
     private final Link bulk;
@@ -57,7 +56,6 @@ final class Peer implements ConnectionHandler, SessionListener {
         this.node = node;
         this.listener = listener;
         this.member = node.member();
-        this.peerCount = endpoint.getConfigurations().getNewest().getMemberCount() - 1;
         this.account = endpoint.getLoopBudget().addPeer(node);
         this.control = new Link(endpoint, node, Purpose.CONTROL, this::admitConnection);
         this.bulk = new Link(endpoint, node, Purpose.BULK, this::admitConnection);
@@ -94,7 +92,7 @@ final class Peer implements ConnectionHandler, SessionListener {
                 .send(
                         channel,
                         message,
-                        TrafficPolicy.getMaxQueuedBytes(trafficClass, peerCount),
+                        TrafficPolicy.getMaxQueuedBytes(trafficClass, getPeerCount()),
                         TrafficPolicy.getScheduling(trafficClass));
     }
 
@@ -204,7 +202,7 @@ final class Peer implements ConnectionHandler, SessionListener {
             }
         }
         getLink(candidate.getPurpose()).checkReconnectionRate();
-        candidate.limitFrameRate(getMaxMessageRate(peerCount));
+        candidate.limitFrameRate(getMaxMessageRate(getPeerCount()));
         if (datagrams != null && candidate.getPurpose() == Purpose.CONTROL) {
             datagrams.startExchange(candidate);
         }
@@ -232,5 +230,9 @@ final class Peer implements ConnectionHandler, SessionListener {
                 listener.onDuplicateNode(member, liveBootId, bootId);
             }
         }
+    }
+
+    private int getPeerCount() {
+        return endpoint.getPeerConfiguration().getVoterCount() - 1;
     }
 }

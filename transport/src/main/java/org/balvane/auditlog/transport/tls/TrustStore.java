@@ -26,7 +26,7 @@ public record TrustStore(Configuration configuration) {
                 }
             }
         } else {
-            for (int member = 0; member < configuration.getMemberCount(); member++) {
+            for (int member = 0; member < configuration.getSlotCount(); member++) {
                 Member candidate = configuration.members().get(member);
                 if (candidate.name().equals(subject.owner())) {
                     verifyCertificate(certificate, subject, candidate.tlsAuthority());
