@@ -220,7 +220,7 @@ public final class ConfigurationCommand {
             throw new FormatException(violation);
         }
         chain.checkCapacity(successor);
-        var _ = Replacements.checkSuccessor(chain.getNewest(), successor);
+        Replacements.checkSuccessor(chain.getNewest(), successor).checkNewAuthorities(chain, successor);
         List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
         if (changes.isEmpty()) {
             throw new FormatException("the proposal changes nothing");

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Auditor;
@@ -90,7 +89,7 @@ final class ProposedChanges {
                 : "its member must run 'configuration fetch' and then 'member rotate' again";
         for (Map.Entry<String, PublicKey> key : List.of(
                 Map.entry("a signing key", described.signingKey()), Map.entry("an admin key", described.adminKey()))) {
-            int lastEpoch = findLastEpoch(
+            int lastEpoch = Replacements.findLastEpoch(
                     chain,
                     member -> List.of(member.signingKey(), member.adminKey()).contains(key.getValue()));
             if (lastEpoch >= 0 && lastEpoch < chain.getEpoch()) {
@@ -99,11 +98,6 @@ final class ProposedChanges {
             }
         }
         if (isReplacement) {
-            int lastEpoch = findLastEpoch(chain, member -> member.tlsAuthority().equals(described.tlsAuthority()));
-            if (lastEpoch >= 0) {
-                throw new FormatException(file + " names the TLS authority that a member had in epoch " + lastEpoch
-                        + ", whose certificates and sealed entries would count as the newcomer's; " + remedy);
-            }
             return described;
         }
         return new Member(
@@ -112,15 +106,6 @@ final class ProposedChanges {
                 described.signingKey(),
                 current.tlsAuthority(),
                 current.addresses());
-    }
-
-    /** Returns the newest epoch in which any member meets {@code condition}, or -1. */
-    private static int findLastEpoch(ConfigurationChain chain, Predicate<Member> condition) {
-        int epoch = chain.getEpoch();
-        while (epoch >= 0 && chain.getConfiguration(epoch).members().stream().noneMatch(condition)) {
-            epoch--;
-        }
-        return epoch;
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

@@ -1,9 +1,13 @@
 package org.balvane.auditlog.cli.membership;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.balvane.auditlog.client.ShardStatus;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,28 @@ record Replacements(MemberSet members) {
                     + maxCount + ", because new nodes recover from a quorum of intact disks");
         }
         return new Replacements(members);
+    }
+
+    /** Throws if a newcomer has an earlier TLS authority, whose certificates and sealed entries would count as its own. */
+    void checkNewAuthorities(ConfigurationChain chain, Configuration successor) {
+        for (int number : members) {
+            Bytes authority = successor.members().get(number).tlsAuthority();
+            int lastEpoch = findLastEpoch(chain, member -> member.tlsAuthority().equals(authority));
+            if (lastEpoch >= 0) {
+                throw new FormatException(
+                        "the new member " + number + " has the TLS authority that a member had in epoch " + lastEpoch
+                                + "; a newcomer needs new keys from 'member create'");
+            }
+        }
+    }
+
+    /** Returns the newest epoch in which any member meets {@code condition}, or -1. */
+    static int findLastEpoch(ConfigurationChain chain, Predicate<Member> condition) {
+        int epoch = chain.getEpoch();
+        while (epoch >= 0 && chain.getConfiguration(epoch).members().stream().noneMatch(condition)) {
+            epoch--;
+        }
+        return epoch;
     }
 
     /** Returns why the activation could stop the shard permanently or lose its history, or null. */
