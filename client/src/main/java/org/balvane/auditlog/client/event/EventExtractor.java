@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 import org.balvane.auditlog.client.event.Region.BundleEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Finds the audit events of a record, and the patients and time of each. It reads FHIR's JSON and ATNA's XML, alone or inside a
@@ -58,19 +59,27 @@ public final class EventExtractor {
         List<Bytes> gaps = findGaps(container, regions);
         boolean hasEnvelope = hasContent(gaps);
         isSplittable &= !(isString ? hasEnvelope : hasContent(gaps.subList(1, regions.size())));
-        AuditEvent last = events.getLast();
-        if (events.size() == eventCount + 1
-                && remainders.size() == remainderCount
-                && (hasEnvelope || !(regions.getFirst() instanceof Region.Bundle))
-                && (defaultServer == null || last.slices().size() == 1)) {
-            events.set(
-                    eventCount,
-                    new AuditEvent(List.of(container), last.resource(), last.id(), last.time(), last.patients()));
+        if (events.size() == eventCount + 1 && remainders.size() == remainderCount) {
+            AuditEvent event = events.getLast();
+            boolean needsDefaultServer = defaultServer != null && event.slices().size() > 1;
+            if (hasEnvelope || !(needsDefaultServer || regions.getFirst() instanceof Region.Bundle)) {
+                List<Bytes> slices = needsDefaultServer
+                        ? List.of(gaps.getFirst(), encodeAs(regions.getFirst(), event.data()), gaps.getLast())
+                        : List.of(container);
+                events.set(
+                        eventCount,
+                        new AuditEvent(slices, event.resource(), event.id(), event.time(), event.patients()));
+            }
         } else if (hasEnvelope) {
             List<Bytes> slices = new ArrayList<>();
             gaps.forEach(gap -> slices.addAll(List.of(PLACEHOLDER, gap)));
             remainders.add(new AuditEvent(slices.subList(1, slices.size()), Bytes.EMPTY, null, null, List.of()));
         }
+    }
+
+    /** Returns the bytes that replace {@code region} by {@code data}. */
+    private static Bytes encodeAs(Region region, Bytes data) {
+        return region instanceof Region.WrappedText ? Bytes.fromUtf8(new StringNode(data.toUtf8()).toString()) : data;
     }
 
     private static boolean hasContent(List<Bytes> gaps) {

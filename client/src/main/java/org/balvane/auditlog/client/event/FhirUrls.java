@@ -23,7 +23,7 @@ final class FhirUrls {
 
     /** The groups are the optional base and {@code TYPE/ID}. */
     private static final Pattern RESOURCE_URL =
-            Pattern.compile("(?:([^?#]*?)/)?([A-Z][A-Za-z]++/[^/?#]++)(?:/_history/[^/]++)?");
+            Pattern.compile("(?:([^?#]*?)/)?([A-Z][A-Za-z]++/[^/?#\\p{Cs}]++)(?:/_history/[^/\\p{Cs}]++)?");
 
     /** A resource's {@code TYPE/ID} on a normalized {@code server}, or else any URL with a null server. */
     record Address(@Nullable String server, String url) {}

@@ -214,6 +214,13 @@ class EventExtractorTest {
         assertThat(records.getFirst()).contains(relative);
         assertThat(describePatients(records.getFirst())).containsExactly("https://a/Fhir/Patient/1");
         assertThat(records.getLast()).isEqualTo(absolute);
+        for (String value : List.of(relative, new StringNode(relative).toString())) {
+            Extraction extraction = EventExtractor.extractEvents(Bytes.fromUtf8("{\"m\":" + value + "}"), "https://a");
+            String data = extraction.events().getFirst().data().toUtf8();
+            assertThat(data).startsWith("{\"m\":" + value.charAt(0));
+            assertThat(describePatients(data)).containsExactly("https://a/Patient/1");
+            assertThat(extraction.remainders()).isEmpty();
+        }
     }
 
     @ParameterizedTest
