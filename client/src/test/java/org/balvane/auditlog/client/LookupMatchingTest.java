@@ -163,6 +163,31 @@ final class LookupMatchingTest extends ClientTestBase {
         assertComplete(createQuery("ward").withEventPeriod(new Period(Instant.ofEpochSecond(200), null)), "second");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            %s; 0
+            <85>1 - host app - - - %s; 0
+            LOG: AUDIT: SELECT '%s'; 1
+            <85>1 - host postgres - - - AUDIT: SELECT '%s'; 1
+            """)
+    void theTimeOfAQuotedEventDoesNotHideASourcesRecord(String template, int expectedCount) throws Exception {
+        closeWindows(100_000);
+        addRecords("source", template.formatted(createEvent("a", PATIENT)));
+
+        assertThat(runLookup(createQuery("source").withEventPeriod(new Period(Instant.ofEpochSecond(90), null)))
+                        .matchCount())
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Patient/\\u0061b", "Patient/%61b", "Patient\\/ab", "Observation?patient=ab"})
+    void findsAnEncodedPatientUnderAnotherKey(String reference) throws Exception {
+        String event = createEvent("x", reference);
+        addRecords("ehr", event);
+
+        assertComplete(createQuery("Patient/ab"), event);
+    }
+
     @Test
     void namesTheGapsThatOverlapThePeriod() throws Exception {
         shard.addEntries(

@@ -32,6 +32,10 @@ final class KeyMatcher {
     private static final Pattern PATIENT_REFERENCE =
             Pattern.compile("\"reference\"\\s*+:\\s*+\"(?:[^\"]*/)?(Patient/[^\"/?#]++)");
 
+    /** JSON, XML, or a syslog message whose text is one of those. */
+    private static final Pattern OWN_RECORD_START = Pattern.compile(
+            "(?:<\\d++>1(?: \\S++){5} (?:-|(?:\\[[^\\]]*+])++) )?[\\s\\uFEFF]*+(?:[\\[\\s]*+\\{|<[?A-Za-z])");
+
     private final List<Bytes> keys;
     private final List<PatientId> subjects;
     private final List<KeyText> keyTexts;
@@ -60,21 +64,19 @@ final class KeyMatcher {
     }
 
     List<Finding> classifyRecord(Bytes key, Bytes data, String memberName) {
+        PatientId keyId = PatientId.parse(key.toUtf8());
+        if (!namesKey(subjects, keyId.key()) && EventExtractor.isEventWithout(data, subjects)) {
+            return List.of();
+        }
         Extraction extraction = EventExtractor.extractEvents(data);
         List<AuditEvent> parts = Stream.concat(extraction.events().stream(), extraction.remainders().stream())
                 .toList();
-        PatientId keyId = PatientId.parse(key.toUtf8());
         if (parts.isEmpty() || (parts.size() == 1 && !extraction.isComplete())) {
             return classifyUnparsed(key, keyId, data, extraction.isComplete());
         }
         if (namesKey(subjects, keyId.key())
                 && parts.stream().noneMatch(part -> namesKey(part.patients(), keyId.key()))) {
-            TimeSpan time = computeHull(extraction.events());
-            return Stream.ofNullable(
-                            parts.size() > 1 && hasPatientForm(keyId)
-                                    ? Caveat.create(Kind.SHARED, null, time)
-                                    : compareKey(key, keyId, data, time))
-                    .toList();
+            return classifyUnderStatedKey(key, keyId, data, extraction);
         }
         List<Finding> findings = new ArrayList<>();
         for (int index = 0; index < parts.size(); index++) {
@@ -86,10 +88,26 @@ final class KeyMatcher {
                 findings.add(finding);
             }
         }
+        if (findings.isEmpty() && !extraction.isSplittable()) {
+            return classifyUnparsed(key, keyId, data, extraction.isComplete());
+        }
         if (!extraction.isComplete()) {
             findings.add(Caveat.create(Kind.UNKEYED, findSource(key, keyId), ANY_TIME));
         }
         return findings;
+    }
+
+    /** Classifies a record with events under a queried key that is none of their patients, such as a source's name. */
+    private List<Finding> classifyUnderStatedKey(Bytes key, PatientId keyId, Bytes data, Extraction extraction) {
+        // A user can make a database log any event, so the time of a quoted one must not hide the record.
+        boolean mayQuoteEvent = !extraction.isSplittable()
+                || !OWN_RECORD_START.matcher(data.toUtf8()).lookingAt();
+        TimeSpan time = mayQuoteEvent ? null : computeHull(extraction.events());
+        return Stream.ofNullable(
+                        extraction.events().size() + extraction.remainders().size() > 1 && hasPatientForm(keyId)
+                                ? Caveat.create(Kind.SHARED, null, time)
+                                : compareKey(key, keyId, data, time))
+                .toList();
     }
 
     /** Classifies a record that is no audit event or, unless {@code isWellFormed}, one whose patients cannot all be read. */

@@ -292,6 +292,8 @@ class EventExtractorTest {
             assertThat(EventExtractor.extractEvents(event.data()).events())
                     .singleElement()
                     .satisfies(reread -> assertThat(reread.patients()).isEqualTo(event.patients()));
+            assertThat(event.patients())
+                    .noneMatch(patient -> EventExtractor.isEventWithout(Bytes.fromUtf8(record), List.of(patient)));
         }
         return extraction.events().stream()
                 .map(event -> event.patients().stream().map(PatientId::toString).collect(Collectors.joining(" ")))
