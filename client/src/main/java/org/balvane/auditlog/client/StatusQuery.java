@@ -34,6 +34,10 @@ final class StatusQuery {
     /** Once a quorum has answered, a paused or cut-off node delays the result by no more than this. */
     private static final long STRAGGLER_TIMEOUT_MILLIS = 1_500;
 
+    /** The node may lack any block, and may hold any. */
+    private static final Response.HistoryStatus UNKNOWN_HISTORY =
+            new Response.HistoryStatus(List.of(new Response.HistoryStatus.Gap(1, Long.MAX_VALUE, true)), 0);
+
     private final ShardContext shard;
     private final Configuration configuration;
     private final CompletableFuture<ShardStatus> result;
@@ -76,6 +80,7 @@ final class StatusQuery {
                 .call(new Request.GetStatus(), NodeStatus.class)
                 .thenCompose(status -> connection
                         .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
+                        .exceptionally(_ -> UNKNOWN_HISTORY)
                         .thenCompose(history -> connection
                                 .call(new Request.GetRelease(), ReleaseStatus.class)
                                 // A node that does not name its release votes all the same.
@@ -168,6 +173,9 @@ final class StatusQuery {
     }
 
     private @Nullable String findHistoryProblem(int member, HistoryCoverage coverage) {
+        if (UNKNOWN_HISTORY.equals(histories.get(member))) {
+            return "it counts as failed, since it did not report its history";
+        }
         long fetchableHeight = findMissingHeight(member, coverage, HistoryCoverage.State.FETCHABLE);
         if (fetchableHeight > 0) {
             return "it counts as failed until it has fetched its history up to height " + fetchableHeight;
