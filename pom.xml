@@ -12,6 +12,7 @@
     <module>ledger</module>
     <module>consensus</module>
     <module>storage</module>
+    <module>custody</module>
     <module>transport</module>
     <module>node</module>
     <module>client</module>

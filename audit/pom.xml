@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>org.balvane.auditlog</groupId>
-      <artifactId>auditlog-storage</artifactId>
+      <artifactId>auditlog-custody</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -82,6 +82,16 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Backfill makes no progress", runbook: a-lost-disk}
+      - alert: AuditlogCodingDelayed
+        expr: auditlog_coding_delay_seconds > 3600 and deriv(auditlog_coding_delay_seconds[30m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Old history is not being coded", runbook: coding-has-stopped}
+      - alert: AuditlogFragmentsMissing
+        expr: auditlog_missing_fragments > 0 and deriv(auditlog_missing_fragments[30m]) >= 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Repair of fragments makes no progress", runbook: coding-has-stopped}
       - alert: AuditlogCertificateExpires
         expr: >-
           auditlog_tls_expiry_timestamp_seconds - time() < 30 * 86400

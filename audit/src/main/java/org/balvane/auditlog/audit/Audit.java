@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.balvane.auditlog.custody.CodedDirectory;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -153,7 +155,20 @@ public final class Audit implements Closeable {
         for (Map.Entry<SegmentFile, ShardAudit> valid : shardsByFile.entrySet()) {
             valid.getValue().addPrunedHeight(current.getPrunedHeight(valid.getKey()));
         }
+        addCodedDirectories(current.getDataDirectories());
         return current;
+    }
+
+    private void addCodedDirectories(List<Path> directories) throws IOException {
+        for (Path path : directories) {
+            CodedDirectory directory = new CodedDirectory(path);
+            int shard = directory.exists() ? directory.findShard(chain) : -1;
+            if (shard >= 0) {
+                CodedDirectory.Verdict verdict = directory.verifyHeaders(chain, shard);
+                getShard(shard).addCodedHeight(verdict.height());
+                Optional.ofNullable(verdict.problem()).ifPresent(warnings::add);
+            }
+        }
     }
 
     private boolean mayFillGap(SegmentFile file) {
@@ -321,7 +336,7 @@ public final class Audit implements Closeable {
     }
 
     private void addFinding(Finding finding) {
-        if (finding.kind() == Finding.Kind.PRUNED && options.allowPruned()) {
+        if ((finding.kind() == Finding.Kind.PRUNED || finding.kind() == Finding.Kind.CODED) && options.allowPruned()) {
             warnings.add(finding.toString());
         } else {
             findings.add(finding);

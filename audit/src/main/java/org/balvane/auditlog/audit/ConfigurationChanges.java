@@ -3,11 +3,13 @@ package org.balvane.auditlog.audit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.history.HistoryPolicy;
 
 /** Describes every difference between two configurations, for those who sign or audit a successor. */
 public final class ConfigurationChanges {
@@ -48,6 +50,18 @@ public final class ConfigurationChanges {
         subtract(next.revokedClients(), previous.revokedClients()).forEach(client -> changes.add(client + ": revoked"));
         subtract(previous.revokedClients(), next.revokedClients())
                 .forEach(client -> changes.add(client + ": no longer revoked"));
+        Map<String, Long> oldSettings = previous.extension().settings();
+        Map<String, Long> newSettings = next.extension().settings();
+        newSettings.forEach((name, value) -> {
+            if (!value.equals(oldSettings.get(name))) {
+                changes.add("setting " + name + ": " + value
+                        + (name.equals(HistoryPolicy.FULL_COPY_SETTING)
+                                ? "; nodes code older history and delete its full copies"
+                                : ""));
+            }
+        });
+        subtract(List.copyOf(oldSettings.keySet()), List.copyOf(newSettings.keySet()))
+                .forEach(name -> changes.add("setting " + name + ": removed"));
         return changes;
     }
 

@@ -33,6 +33,8 @@ public record Finding(
         MISSING_SEGMENT,
         /** The first segments are missing, and a data directory marks them as pruned. */
         PRUNED,
+        /** Only the signed headers of a coded range verify, because too few members' fragments were given. */
+        CODED,
         /** A receipt or an anchor certifies entries after the last one found. */
         CUT_TAIL,
         /** An expiry record does not verify, or contradicts the log; the finding has no position. */

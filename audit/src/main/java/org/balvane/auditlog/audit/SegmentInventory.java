@@ -61,7 +61,7 @@ public final class SegmentInventory {
         return byteCount;
     }
 
-    List<Path> getDataDirectories() {
+    public List<Path> getDataDirectories() {
         return dataDirectories;
     }
 

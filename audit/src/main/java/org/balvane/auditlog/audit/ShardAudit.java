@@ -51,6 +51,7 @@ final class ShardAudit implements Closeable {
     private LedgerState newest;
     private long segmentCount;
     private long prunedHeight;
+    private long codedHeight;
 
     private @Nullable Fork firstFork;
     private @Nullable Claim firstConflict;
@@ -73,6 +74,11 @@ final class ShardAudit implements Closeable {
     /** Has the gaps up to {@code height} reported as pruned. */
     void addPrunedHeight(long height) {
         prunedHeight = Math.max(prunedHeight, height);
+    }
+
+    /** Has the gaps up to {@code height}, whose signed headers verify, reported as coded. */
+    void addCodedHeight(long height) {
+        codedHeight = Math.max(codedHeight, height);
     }
 
     /** Lets {@code record} excuse the gaps that it covers if the log continues from its checkpoint. Call it after the last segment was added. */
@@ -227,16 +233,19 @@ final class ShardAudit implements Closeable {
                     expiry != null && gap.end().height() <= expiry.header().height();
             if (!expired
                     && !hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
-                boolean pruned = gap.end().height() <= prunedHeight;
+                Finding.Kind kind = gap.end().height() <= codedHeight
+                        ? Finding.Kind.CODED
+                        : gap.end().height() <= prunedHeight ? Finding.Kind.PRUNED : Finding.Kind.MISSING_SEGMENT;
                 findings.add(new Finding(
-                        pruned ? Finding.Kind.PRUNED : Finding.Kind.MISSING_SEGMENT,
+                        kind,
                         shard,
                         gap.start().height() + 1,
                         gap.start().size(),
                         "no segment holds the "
                                 + (gap.end().size() - gap.start().size()) + " entries before index "
                                 + gap.end().size() + " (heights " + (gap.start().height() + 1) + " to "
-                                + gap.end().height() + ")"));
+                                + gap.end().height() + ")"
+                                + (kind == Finding.Kind.CODED ? "; their signed headers verify" : "")));
             }
         }
         if (firstFork != null) {
@@ -266,7 +275,8 @@ final class ShardAudit implements Closeable {
         return new ShardReport(
                 shard,
                 coverage.getFirstIndex(Math.max(
-                        prunedHeight, expiry == null ? 0 : expiry.header().height())),
+                        Math.max(prunedHeight, codedHeight),
+                        expiry == null ? 0 : expiry.header().height())),
                 header.treeSize(),
                 header.summary().treeRoot().toBytes().toBase64(),
                 header.height(),

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param available whether there is a leader, and a quorum of nodes takes appends and has a recent checkpoint
  * @param toleratedFailures how many more nodes can fail before the shard stops or risks saved entries; negative if a quorum lacks that many
  * @param endedTerms recent terms, oldest first
+ * @param codedSize the entries under a custody certificate: the most that more than {@code f} nodes report
+ * @param fragmentHolders the members whose recovered nodes report that they lack no fragment of the coded history
  */
 public record ShardStatus(
         int shard,
@@ -30,7 +32,37 @@ public record ShardStatus(
         int quorum,
         int toleratedFailures,
         List<Node> nodes,
-        List<NodeStatus.TermEnd> endedTerms) {
+        List<NodeStatus.TermEnd> endedTerms,
+        long codedSize,
+        List<Integer> fragmentHolders) {
+    /** Describes a shard without coded history. */
+    public ShardStatus(
+            int shard,
+            int epoch,
+            long term,
+            @Nullable Integer leader,
+            long size,
+            long timeMillis,
+            boolean available,
+            int quorum,
+            int toleratedFailures,
+            List<Node> nodes,
+            List<NodeStatus.TermEnd> endedTerms) {
+        this(
+                shard,
+                epoch,
+                term,
+                leader,
+                size,
+                timeMillis,
+                available,
+                quorum,
+                toleratedFailures,
+                nodes,
+                endedTerms,
+                0,
+                nodes.stream().map(Node::member).toList());
+    }
 
     public int getMemberCount() {
         return nodes.size();

@@ -19,6 +19,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.HistoryCoverage;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.ReleaseStatus;
@@ -46,11 +47,13 @@ final class StatusQuery {
     private boolean isFinished;
     private final Map<Integer, Response.HistoryStatus> histories = new HashMap<>();
     private final Map<Integer, @Nullable ReleaseStatus> releases = new HashMap<>();
+    private final Map<Integer, CustodyStatus> custodies = new TreeMap<>();
 
     private record Answer(
             NodeStatus status,
             Response.HistoryStatus history,
-            @Nullable ReleaseStatus release) {}
+            @Nullable ReleaseStatus release,
+            @Nullable CustodyStatus custody) {}
 
     private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
         this.shard = shard;
@@ -81,10 +84,18 @@ final class StatusQuery {
                 .thenCompose(status -> connection
                         .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
                         .exceptionally(_ -> UNKNOWN_HISTORY)
-                        .thenCompose(history -> connection
-                                .call(new Request.GetRelease(), ReleaseStatus.class)
-                                // A node that does not name its release votes all the same.
-                                .handle((release, _) -> new Answer(status, history, release))));
+                        .thenCompose(history -> callOptionally(
+                                        connection, new Request.GetRelease(), ReleaseStatus.class)
+                                .thenCompose(release -> callOptionally(
+                                                connection, new Request.GetCustodyStatus(), CustodyStatus.class)
+                                        .thenApply(custody -> new Answer(
+                                                status, history, release.orElse(null), custody.orElse(null))))));
+    }
+
+    /** A node of an earlier release does not know the request, and votes all the same. */
+    private static <T extends Response> CompletableFuture<Optional<T>> callOptionally(
+            NodeConnection connection, Request request, Class<T> type) {
+        return connection.call(request, type).handle((response, _) -> Optional.ofNullable(response));
     }
 
     private void recordAnswer(int member, Answer answer) {
@@ -96,6 +107,9 @@ final class StatusQuery {
         answers.put(member, status);
         histories.put(member, answer.history());
         releases.put(member, answer.release());
+        if (answer.custody() != null && status.recovered()) {
+            custodies.put(member, answer.custody());
+        }
         if (answers.size() == configuration.getQuorum()) {
             shard.schedule(STRAGGLER_TIMEOUT_MILLIS, this::finish);
         }
@@ -149,7 +163,21 @@ final class StatusQuery {
                 IntStream.range(0, shard.getMemberCount())
                         .mapToObj(member -> describeNode(member, leader, newest, coverage))
                         .toList(),
-                mergeTermEnds(term)));
+                mergeTermEnds(term),
+                findCodedSize(),
+                custodies.entrySet().stream()
+                        .filter(custody -> custody.getValue().missingFragmentCount() == 0)
+                        .map(Map.Entry::getKey)
+                        .toList()));
+    }
+
+    private long findCodedSize() {
+        return custodies.values().stream()
+                .map(CustodyStatus::codedSize)
+                .sorted(Comparator.reverseOrder())
+                .limit(configuration.getFaultLimit() + 1L)
+                .min(Comparator.naturalOrder())
+                .orElse(0L);
     }
 
     /** A node that lacks history votes, but the next failure could take the last copy of what it lacks. */

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.ClientId;
@@ -71,6 +72,24 @@ public final class ClusterGenerator {
             List<String> jvmOptions,
             int ledgerVersion)
             throws IOException {
+        generate(
+                path,
+                hosts,
+                basePort,
+                settings,
+                jvmOptions,
+                members -> Configuration.createGenesis(members, ledgerVersion));
+    }
+
+    /** Generates a cluster whose genesis {@code createGenesis} makes from the new members. */
+    public static void generate(
+            Path path,
+            HostAssignment hosts,
+            int basePort,
+            List<String> settings,
+            List<String> jvmOptions,
+            Function<List<Member>, Configuration> createGenesis)
+            throws IOException {
         List<PlannedNode> nodes = planNodes(hosts, basePort);
         try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
             if (entries.findAny().isPresent()) {
@@ -79,7 +98,7 @@ public final class ClusterGenerator {
         }
         ClusterDirectory directory = new ClusterDirectory(path);
         try {
-            writeFiles(directory, hosts, nodes, settings, ledgerVersion);
+            writeFiles(directory, hosts, nodes, settings, createGenesis);
             directory.writeManifest(
                     jvmOptions,
                     nodes.stream()
@@ -173,13 +192,13 @@ public final class ClusterGenerator {
             HostAssignment hosts,
             List<PlannedNode> nodes,
             List<String> settings,
-            int ledgerVersion)
+            Function<List<Member>, Configuration> createGenesis)
             throws IOException {
         List<Member> members = new ArrayList<>();
         for (int member = 0; member < hosts.getMemberCount(); member++) {
             members.add(directory.getMember(member).createKeys("member-" + member, listAddresses(nodes, member)));
         }
-        ConfigurationChain chain = ConfigurationChain.fromGenesis(Configuration.createGenesis(members, ledgerVersion));
+        ConfigurationChain chain = ConfigurationChain.fromGenesis(createGenesis.apply(members));
         Path genesisFile = directory.getGenesisFile();
         GenesisFile.write(genesisFile, chain);
         int firstGatewayPort = nodes.stream().mapToInt(PlannedNode::port).max().orElseThrow() + PORTS_PER_NODE;

@@ -25,6 +25,7 @@ record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements Monito
                             freeDiskBytes,
                             context.files().getCredentials().getExpiry());
             if (session != null) {
+                context.metrics().updateCustody(session.getReplica().getCheckpointedState(), session.getCustody());
                 context.metrics().updateUpgradeConsent(session.getUpgradeConsent());
                 context.metrics()
                         .updateVotingPeerCount(

@@ -25,6 +25,8 @@ import org.balvane.auditlog.transport.mesh.MeshSettings;
  * The content of node.toml, which docs/operations.md describes. Paths are relative to that file.
  *
  * @param listenHost empty for the host of the node's address in the configuration
+ * @param keepFullCopies whether to keep the segments of coded history. That lets this member read and archive it alone, at 14 times the space
+ *     with 45 members (journal/coded-history.md)
  * @param timerScale the factor by which all timers between nodes run slower. It is 1 by default, because failures then
  *     take that much longer to detect; raise it on every node if each core runs many (journal/one-machine.md)
  */
@@ -41,6 +43,7 @@ public record NodeSettings(
         int httpPort,
         int segmentBytes,
         int scrubBytesPerSecond,
+        boolean keepFullCopies,
         boolean useDatagrams,
         int timerScale,
         Tuning tuning) {
@@ -54,6 +57,7 @@ public record NodeSettings(
             Map.entry("http_host", "127.0.0.1"),
             Map.entry("segment_bytes", Math.toIntExact(LogStore.DEFAULT_SEGMENT_BYTES)),
             Map.entry("scrub_bytes_per_second", HistoryService.DEFAULT_SCRUB_BYTES_PER_SECOND),
+            Map.entry("keep_full_copies", false),
             Map.entry("use_datagrams", MeshSettings.DEFAULT.useDatagrams()),
             Map.entry("timer_scale", 1),
             Map.entry("tuning", Tuning.DEFAULT));

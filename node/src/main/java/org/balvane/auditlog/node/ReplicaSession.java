@@ -13,6 +13,8 @@ import org.balvane.auditlog.consensus.StoredState;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.custody.CustodyService;
+import org.balvane.auditlog.custody.RangeStore;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -26,6 +28,7 @@ import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.history.DiskReplicaStore;
 import org.balvane.auditlog.node.history.HistoryNetwork;
 import org.balvane.auditlog.node.history.HistoryService;
+import org.balvane.auditlog.node.history.MeshCustodyHost;
 import org.balvane.auditlog.node.intake.MessageFilter;
 import org.balvane.auditlog.node.monitoring.MeasuredStore;
 import org.balvane.auditlog.node.monitoring.NodeMetrics;
@@ -50,6 +53,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaSession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSession.class);
     private static final int HISTORY_CHANNEL = 1;
+    private static final int CUSTODY_CHANNEL = 2;
 
     private final NodeContext context;
     private final Dispatcher dispatcher;
@@ -60,6 +64,7 @@ final class ReplicaSession implements AutoCloseable {
     private final ReplicaHealth health;
     private final ClientService service;
     private final HistoryService history;
+    private final CustodyService custody;
     private final UpgradeConsentFile consentFile;
     private int leader = -1;
     private @Nullable RevokedCertificates revokedCertificates;
@@ -70,6 +75,7 @@ final class ReplicaSession implements AutoCloseable {
             Dispatcher dispatcher,
             EventLoopHost host,
             LogStore store,
+            RangeStore ranges,
             CopyMarkerRenewer markerRenewer) {
         this.context = context;
         this.dispatcher = dispatcher;
@@ -98,7 +104,13 @@ final class ReplicaSession implements AutoCloseable {
                 stored);
         health = new ReplicaHealth(replica, context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
-                new ReplicaAdapter(replica, stored.intact(), health, this::getHistoryStatus, host::runGuarded),
+                new ReplicaAdapter(
+                        replica,
+                        stored.intact(),
+                        health,
+                        this::getHistoryStatus,
+                        this::countMissingFragments,
+                        host::runGuarded),
                 store.getHistory(),
                 new ServiceHost(
                         settings.member(),
@@ -108,6 +120,21 @@ final class ReplicaSession implements AutoCloseable {
                         context.endpoint()::getConfigurations,
                         consentFile,
                         context.metrics()::recordRefusal));
+        custody = new CustodyService(
+                store,
+                ranges,
+                new MeshCustodyHost(
+                        HistoryNetwork.create(
+                                dispatcher.getMesh(),
+                                CUSTODY_CHANNEL,
+                                context.threads().getEventLoop()),
+                        record -> context.threads()
+                                .getEventLoop()
+                                .execute(() -> host.runGuarded(() -> replica.submitRecord(record))),
+                        context.files().getSigningKeys().getSigners()),
+                settings.keepFullCopies(),
+                settings.scrubBytesPerSecond(),
+                replica.getCheckpointedState());
         history = new HistoryService(
                 store,
                 settings.shard(),
@@ -128,6 +155,10 @@ final class ReplicaSession implements AutoCloseable {
                 onFailure);
         CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
         marker.checkOriginal();
+        RangeStore ranges = new RangeStore(
+                context.files().getDataDirectory(),
+                context.files().getSettings().member(),
+                description -> reportDamage(context, description));
         LogStore store = openStore(context, host);
         CopyMarkerRenewer markerRenewer;
         try {
@@ -140,7 +171,7 @@ final class ReplicaSession implements AutoCloseable {
             return CompletableFuture.supplyAsync(
                             () -> {
                                 ReplicaSession session =
-                                        new ReplicaSession(context, dispatcher, host, store, markerRenewer);
+                                        new ReplicaSession(context, dispatcher, host, store, ranges, markerRenewer);
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
                                     session.replica.start();
@@ -180,6 +211,14 @@ final class ReplicaSession implements AutoCloseable {
         return history.countMissingBlocks();
     }
 
+    CustodyService getCustody() {
+        return custody;
+    }
+
+    private long countMissingFragments() {
+        return custody.countMissingFragments();
+    }
+
     private Response.HistoryStatus getHistoryStatus() {
         return history.getStatus();
     }
@@ -190,15 +229,19 @@ final class ReplicaSession implements AutoCloseable {
 
     /** @throws FormatException if {@code channel} or {@code tag} is unknown, or {@code length} is over the type's limit */
     boolean admitMessage(int sender, int channel, int tag, int length) {
-        return FormatException.checkRange("channel", channel, EventLoopHost.CHANNEL, HISTORY_CHANNEL) == HISTORY_CHANNEL
-                ? history.admitMessage(sender, tag, length)
-                : host.getFilter().admitMessage(sender, tag, length);
+        return switch (FormatException.checkRange("channel", channel, EventLoopHost.CHANNEL, CUSTODY_CHANNEL)) {
+            case HISTORY_CHANNEL -> history.admitMessage(sender, tag, length);
+            case CUSTODY_CHANNEL -> custody.admitMessage(sender, tag, length);
+            default -> host.getFilter().admitMessage(sender, tag, length);
+        };
     }
 
     /** @throws FormatException if the message is malformed; the mesh counts it */
     void deliverMessage(int sender, int channel, Bytes encoded) {
         if (channel == HISTORY_CHANNEL) {
             history.onMessage(sender, encoded);
+        } else if (channel == CUSTODY_CHANNEL) {
+            custody.onMessage(sender, encoded);
         } else if (MessageFilter.isDecodedInBackground(Message.CODEC.checkType(encoded))) {
             dispatcher
                     .getDecoder()
@@ -237,6 +280,7 @@ final class ReplicaSession implements AutoCloseable {
         context.threads().getEventLoop().submit(service::close).awaitUninterruptibly();
         history.close();
         markerRenewer.close();
+        custody.close();
         try {
             store.close();
         } catch (IOException e) {
@@ -268,10 +312,14 @@ final class ReplicaSession implements AutoCloseable {
 
                     @Override
                     public void onDamage(String description) {
-                        context.metrics().recordDamage();
-                        LOG.warn("Damaged data: {}", description);
+                        reportDamage(context, description);
                     }
                 });
+    }
+
+    private static void reportDamage(NodeContext context, String description) {
+        context.metrics().recordDamage();
+        LOG.warn("Damaged data: {}", description);
     }
 
     private final class Listener implements ReplicaListener {
@@ -287,6 +335,7 @@ final class ReplicaSession implements AutoCloseable {
             health.recordCheckpoint();
             enforceRevocations(state);
             service.onCheckpoint(blocks, certified);
+            custody.onCheckpoint(state);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
             dispatcher
                     .getMesh()

@@ -54,6 +54,8 @@ public final class HistoryMaintenance {
     /** The height of the newest installed snapshot, or the start of the open segment at start-up. */
     private volatile long snapshotHeight;
 
+    private volatile CodedHistory coded = CodedHistory.NONE;
+
     private volatile Survey survey = new Survey(0, List.of());
 
     /** The gaps up to {@code endHeight}, as {@link #findGaps} last saw them. */
@@ -85,9 +87,15 @@ public final class HistoryMaintenance {
     /** Lists the heights that are, or may be, in gaps and damaged segments, oldest first. Does not block. */
     public List<MissingRange> listMissingRanges() {
         Survey current = survey;
-        List<MissingRange> ranges = new ArrayList<>(current.gaps());
+        List<MissingRange> ranges = new ArrayList<>();
+        long heldHeight = coded.getHeldHeight();
+        for (MissingRange gap : current.gaps()) {
+            if (gap.lastHeight() > heldHeight) {
+                ranges.add(new MissingRange(Math.max(gap.firstHeight(), heldHeight + 1), gap.lastHeight(), true));
+            }
+        }
         long unsurveyedHeight = snapshotHeight;
-        if (unsurveyedHeight > current.endHeight()) {
+        if (unsurveyedHeight > Math.max(current.endHeight(), heldHeight)) {
             ranges.add(new MissingRange(current.endHeight() + 1, unsurveyedHeight, false));
         }
         suspects.values()
@@ -124,7 +132,7 @@ public final class HistoryMaintenance {
         return gapsChanged.getAndSet(false);
     }
 
-    /** Lists the gaps, oldest first. Pruned and expired segments are not gaps. Reads the name of every segment. */
+    /** Lists the gaps, oldest first. Pruned, expired and coded segments are not gaps. Reads the name of every segment. */
     public synchronized List<Gap> findGaps() throws IOException {
         List<Gap> gaps = new ArrayList<>();
         List<MissingRange> ranges = new ArrayList<>();
@@ -135,6 +143,7 @@ public final class HistoryMaintenance {
                     .orElse(null);
             if (segment == null) {
                 survey = new Survey(height - 1, ranges);
+                gaps.removeIf(gap -> gap.last().header().height() <= coded.getCertifiedHeight());
                 return gaps;
             }
             if (segment.range().firstHeight() > height) {
@@ -240,14 +249,15 @@ public final class HistoryMaintenance {
         return new LocalBlockSource(salvageFiles.scanFiles(segments, firstHeight, lastHeight), last);
     }
 
-    /** Deletes each retained file, or its part up to its last snapshot, if those heights are all expired, pruned, or in a sealed segment that passes a scrub. */
+    /** Deletes each retained file, or its part up to its last snapshot, if those heights are all expired, pruned, coded, or in a sealed segment that passes a scrub. */
     public void deleteRedundantFiles() throws IOException, InterruptedException {
         if (!segmentsChanged.getAndSet(false)) {
             return;
         }
         salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
             List<SegmentRange> ranges = new ArrayList<>();
-            for (long height = Math.max(firstHeight, catalog.getExpiredHeight() + 1); height <= lastHeight; ) {
+            long coveredHeight = Math.max(catalog.getExpiredHeight(), coded.getHeldHeight());
+            for (long height = Math.max(firstHeight, coveredHeight + 1); height <= lastHeight; ) {
                 SegmentRange range = catalog.findSealedCeiling(height);
                 if (range == null || range.firstHeight() > height || suspects.containsKey(range.firstHeight())) {
                     return false;
@@ -300,6 +310,34 @@ public final class HistoryMaintenance {
             suspects.remove(start.getHeight() + 1);
             noteGap();
         });
+    }
+
+    /** Makes the store read from {@code history} what its segments lack. Call it before the first read. */
+    public void attachCodedHistory(CodedHistory history) {
+        coded = history;
+    }
+
+    /**
+     * Deletes the sealed segments that lie wholly in the ranges whose fragments this node holds.
+     *
+     * @param codedSize the entries in those ranges. The open segment is sealed if it has one of them, so that a later call deletes it
+     */
+    public void deleteCodedSegments(long codedSize) throws IOException {
+        long heldHeight = coded.getHeldHeight();
+        for (SegmentRange range = catalog.findSealedCeiling(1);
+                range != null && range.lastHeight() <= heldHeight;
+                range = catalog.findSealedCeiling(1)) {
+            catalog.delete(range);
+            noteGap();
+        }
+        SegmentIndex newest = catalog.getNewestIndex();
+        if (newest != null && newest.startFrontier().size() < codedSize) {
+            requestSeal.run();
+        }
+    }
+
+    CodedHistory getCodedHistory() {
+        return coded;
     }
 
     /** Makes the next {@link #pollGapsChanged} return true. */

@@ -17,7 +17,7 @@ public final class HistoryUnavailableException extends RuntimeException {
 
     private final Reason reason;
 
-    HistoryUnavailableException(Reason reason, String message) {
+    public HistoryUnavailableException(Reason reason, String message) {
         super(message);
         this.reason = reason;
     }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,9 +7,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
@@ -18,6 +18,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleHashes;
@@ -27,25 +28,27 @@ import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the committed log. Thread-safe. Methods may block on the disk, except for the newest blocks and their subtrees,
+ * Reads the committed log. Thread-safe. Methods may block on the disk, or on peers for coded history, except for the newest blocks and their subtrees,
  * and throw {@link HistoryUnavailableException}.
  */
 public final class LogHistory implements SubtreeSource {
-    private static final int TARGET_RANGE_BLOCK_COUNT = 256;
-    private static final int TARGET_RANGE_BYTES = 8 * 1024 * 1024;
+    public static final int TARGET_RANGE_BLOCK_COUNT = 256;
 
     private final SegmentAccess segments;
     private final RecentBlocks recentBlocks;
+    private final Supplier<CodedHistory> coded;
 
     /** Roots of subtrees that end in a gap, which the proofs of earlier leaves need. */
     private final Map<Subtree, Hash> gapSubtreeRoots = new ConcurrentHashMap<>();
 
     private record Subtree(int level, long index) {}
 
-    /** The outcome of looking for a sequence number in one segment. */
-    private record SequenceProbe(SegmentRange range, boolean hasEarlier, boolean hasLater, OptionalLong leafIndex) {}
-
     LogHistory(SegmentAccess segments, RecentBlocks recentBlocks) {
+        this(segments, recentBlocks, () -> CodedHistory.NONE);
+    }
+
+    LogHistory(SegmentAccess segments, RecentBlocks recentBlocks, Supplier<CodedHistory> coded) {
+        this.coded = coded;
         this.segments = segments;
         this.recentBlocks = recentBlocks;
     }
@@ -73,26 +76,17 @@ public final class LogHistory implements SubtreeSource {
     /** Unless the block is in memory, its entries are slices of an array of at least the length given to {@code allocate}. */
     public Block readBlock(long height, IntFunction<byte[]> allocate) {
         Block recent = recentBlocks.find(height);
-        if (recent != null) {
-            return recent;
-        }
-        return segments.query(height, (segment, index) -> {
-            long offset = index.getBlockOffset(height);
-            Block block = segments.readFile(
-                    segment,
-                    offset,
-                    channel -> DiskRecord.Frame.read(channel, offset)
-                            .decodeBody(channel, DiskRecord.Type.BLOCK, allocate, BlockRecord::decode));
-            index.checkHeader(height, block.header());
-            return block;
-        });
+        return recent != null ? recent : query(height, section -> section.readBlock(height, allocate));
+    }
+
+    /** Unlike {@link #readBlock}, this needs no peer for a coded range. */
+    SignedHeader readSignedHeader(long height) {
+        Block recent = recentBlocks.find(height);
+        return recent != null ? recent.signedHeader() : query(height, section -> section.readSignedHeader(height));
     }
 
     public long findHeightOfLeaf(long leafIndex) {
-        return segments.queryCeiling(findSegmentOfLeaf(leafIndex), (segment, index) -> {
-            checkLeafPresent(segment.range(), leafIndex);
-            return index.findHeightOfLeaf(leafIndex);
-        });
+        return queryLeaf(leafIndex, section -> section.findHeightOfLeaf(leafIndex));
     }
 
     public Block readBlockOfLeaf(long leafIndex) {
@@ -109,9 +103,9 @@ public final class LogHistory implements SubtreeSource {
      * targetCount} blocks or 8 MiB, or the last one of the segment.
      */
     public CertifiedRange readHeaders(long firstHeight, int targetCount) {
-        CertifiedRange range = readRange(firstHeight, targetCount);
+        CertifiedRange range = query(firstHeight, section -> section.readHeaders(firstHeight, targetCount));
         if (range.getHeaders().getFirst().epoch() != range.last().header().epoch()) {
-            range = readRange(firstHeight, 1);
+            range = query(firstHeight, section -> section.readHeaders(firstHeight, 1));
         }
         if (range.getHeaders().getFirst().epoch() != range.last().header().epoch()) {
             throw new HistoryUnavailableException(Reason.GAP, "no checkpoint ends the epoch of height " + firstHeight);
@@ -121,22 +115,16 @@ public final class LogHistory implements SubtreeSource {
 
     /** Reads the parent header of the stored block at {@code height}, above 1, even if the parent's segment is missing. */
     public BlockHeader readParentHeader(long height) {
-        return segments.query(height, (segment, index) -> {
-            if (height == segment.range().firstHeight()) {
-                return Objects.requireNonNull(index.start()).header();
-            }
-            long offset = index.getBlockOffset(height - 1);
-            return segments.readFile(segment, offset, channel -> {
-                BlockHeader header = BlockRecord.readHeader(channel, DiskRecord.Frame.read(channel, offset));
-                index.checkHeader(height - 1, header);
-                return header;
-            });
-        });
+        return query(
+                height,
+                section -> height == section.getRange().firstHeight()
+                        ? Objects.requireNonNull(section.readStartHeader())
+                        : section.readHeader(height - 1));
     }
 
     /** Returns the first stored checkpoint at or above {@code height}. */
     public CertifiedHeader readCheckpoint(long height) {
-        return segments.query(height, (segment, index) -> readCheckpoint(segment, index, height));
+        return query(height, section -> section.readCheckpoint(height));
     }
 
     /** Returns the snapshot before the segment that holds {@code height}, or empty for genesis. */
@@ -173,12 +161,15 @@ public final class LogHistory implements SubtreeSource {
                         || lastLeaf >= newest.end().header().treeSize()
                 ? Optional.empty()
                 : newest.findSubtreeRoot(level, index);
-        return root.orElseGet(() -> segments.queryCeiling(
-                findSegmentOfLeaf(lastLeaf),
-                (segment, segmentIndex) -> segmentIndex
-                        .findSubtreeRoot(level, index)
-                        .or(() -> Optional.ofNullable(gapSubtreeRoots.get(new Subtree(level, index))))
-                        .orElseThrow(() -> createGapException(lastLeaf))));
+        if (root.isPresent()) {
+            return root.get();
+        }
+        long height = findSegmentOfLeaf(lastLeaf);
+        // The start frontier of the next segment comes before a coded range, which may need peers.
+        return segments.queryCeiling(height, (_, segmentIndex) -> segmentIndex.findSubtreeRoot(level, index))
+                .or(() -> Optional.ofNullable(gapSubtreeRoots.get(new Subtree(level, index))))
+                .or(() -> queryCeiling(height, section -> section.findSubtreeRoot(level, index)))
+                .orElseThrow(() -> createGapException(lastLeaf));
     }
 
     /** Returns the position of a producer's entry, or empty if it is not in the log. */
@@ -190,9 +181,10 @@ public final class LogHistory implements SubtreeSource {
         long height = pivot;
         boolean incomplete = false;
         while (low <= high) {
-            SequenceProbe probe =
-                    segments.queryCeiling(height, (segment, index) -> probeSequence(index, producer, sequence));
-            SegmentRange range = probe.range();
+            Map.Entry<SegmentRange, HistorySection.SequenceProbe> result = queryCeiling(
+                    height, section -> Map.entry(section.getRange(), section.probeSequence(producer, sequence)));
+            SegmentRange range = result.getKey();
+            HistorySection.SequenceProbe probe = result.getValue();
             if (probe.leafIndex().isPresent()) {
                 return probe.leafIndex();
             }
@@ -224,49 +216,46 @@ public final class LogHistory implements SubtreeSource {
         if (checkpoint == null || checkpoint.header().summary().timeMillis() < timeMillis) {
             return checkpoint == null ? 0 : checkpoint.header().treeSize();
         }
-        return queryTime(timeMillis, index -> index.findFirstIndexAt(timeMillis));
+        return queryTime(timeMillis, section -> section.findFirstIndexAt(timeMillis));
     }
 
     /** Returns the height of the first block whose log time is at least {@code timeMillis}, which must exist. */
     public long findFirstHeightAt(long timeMillis) {
-        return queryTime(timeMillis, index -> index.findFirstHeightAt(timeMillis));
+        return queryTime(timeMillis, section -> section.findFirstHeightAt(timeMillis));
     }
 
-    /** Applies {@code query} to the segment in which the log time reaches {@code timeMillis}. */
-    private long queryTime(long timeMillis, ToLongFunction<SegmentIndex> query) {
+    /** Applies {@code query} to the section in which the log time reaches {@code timeMillis}. */
+    private long queryTime(long timeMillis, HistorySection.Query<Long> query) {
         long height = findFirstSegment(
-                getHeight(),
-                range -> segments.queryCeiling(
-                        range.lastHeight(),
-                        (segment, index) -> index.end().header().summary().timeMillis() >= timeMillis));
-        return segments.queryCeiling(height, (segment, index) -> {
-            if (index.start() != null && index.start().header().summary().timeMillis() >= timeMillis) {
+                getHeight(), (probe, _) -> queryCeiling(probe, HistorySection::getEndTimeMillis) >= timeMillis);
+        return queryCeiling(height, section -> {
+            BlockHeader start = section.readStartHeader();
+            if (start != null && start.summary().timeMillis() >= timeMillis) {
                 throw segments.createGapException("log time " + timeMillis);
             }
-            return query.applyAsLong(index);
+            return query.run(section);
         });
     }
 
-    /** Returns the first {@code maxCount} leaves from {@code firstIndex} to {@code endIndex}, exclusive, with {@code key}. In a pruned segment, only the key's checksum is compared. */
+    /** Returns the first {@code maxCount} leaves from {@code firstIndex} to {@code endIndex}, exclusive, with {@code key}. In a pruned segment or coded range, only the key's digest is compared. */
     public List<Long> findKey(Bytes key, long firstIndex, long endIndex, int maxCount) {
         List<Long> matches = new ArrayList<>();
         Block block = null;
         for (long next = firstIndex; next < endIndex; ) {
             long first = next;
-            Map.Entry<Long, long[]> candidates = segments.queryCeiling(findSegmentOfLeaf(first), (segment, index) -> {
-                checkLeafPresent(segment.range(), first);
-                return Map.entry(
-                        segment.range().endIndex(),
-                        index.findKeyCandidates(key)
-                                .filter(leaf -> leaf >= first && leaf < endIndex)
-                                .toArray());
-            });
+            Map.Entry<Long, long[]> candidates = queryLeaf(
+                    first,
+                    section -> Map.entry(
+                            section.getRange().endIndex(),
+                            section.findKeyCandidates(key)
+                                    .filter(leaf -> leaf >= first && leaf < endIndex)
+                                    .toArray()));
             for (long leafIndex : candidates.getValue()) {
                 if (matches.size() == maxCount) {
                     return matches;
                 }
                 if (block == null || leafIndex >= block.header().treeSize()) {
-                    block = readUnlessPruned(leafIndex);
+                    block = readLocalBlock(leafIndex);
                 }
                 if (block == null || block.getEntry(leafIndex).key().equals(key)) {
                     matches.add(leafIndex);
@@ -281,14 +270,13 @@ public final class LogHistory implements SubtreeSource {
     public OptionalLong findProducerKey(Bytes key, Predicate<ProducerId> isSelected, long firstIndex, long endIndex) {
         for (long next = firstIndex; next < endIndex; ) {
             long first = next;
-            Map.Entry<Long, OptionalLong> match = segments.queryCeiling(findSegmentOfLeaf(first), (segment, index) -> {
-                checkLeafPresent(segment.range(), first);
-                return Map.entry(
-                        segment.range().endIndex(),
-                        index.findKeyCandidates(key)
-                                .filter(leaf ->
-                                        leaf >= first && leaf < endIndex && isSelected.test(index.findProducer(leaf)))
-                                .findFirst());
+            Map.Entry<Long, OptionalLong> match = queryLeaf(first, section -> {
+                for (long leaf : section.findKeyCandidates(key).toArray()) {
+                    if (leaf >= first && leaf < endIndex && isSelected.test(section.findProducer(leaf))) {
+                        return Map.entry(leaf, OptionalLong.of(leaf));
+                    }
+                }
+                return Map.entry(section.getRange().endIndex(), OptionalLong.empty());
             });
             if (match.getValue().isPresent()) {
                 return match.getValue();
@@ -298,9 +286,10 @@ public final class LogHistory implements SubtreeSource {
         return OptionalLong.empty();
     }
 
-    private @Nullable Block readUnlessPruned(long leafIndex) {
+    private @Nullable Block readLocalBlock(long leafIndex) {
         try {
-            return readBlockOfLeaf(leafIndex);
+            long height = findHeightOfLeaf(leafIndex);
+            return isOnlyCoded(height, segments.findCeiling(height)) ? null : readBlock(height);
         } catch (HistoryUnavailableException e) {
             if (e.getReason() == Reason.PRUNED) {
                 return null;
@@ -309,55 +298,44 @@ public final class LogHistory implements SubtreeSource {
         }
     }
 
-    private static SequenceProbe probeSequence(SegmentIndex index, ProducerId producer, long sequence) {
-        List<SegmentIndex.BundleRow> bundles = index.findBundles(producer);
-        OptionalLong leafIndex = bundles.stream()
-                .filter(bundle ->
-                        sequence >= bundle.firstSequence() && sequence - bundle.firstSequence() < bundle.entryCount())
-                .mapToLong(bundle -> bundle.firstIndex() + sequence - bundle.firstSequence())
-                .findFirst();
-        boolean hasLater = !bundles.isEmpty() && bundles.getFirst().firstSequence() > sequence;
-        return new SequenceProbe(index.getRange(), !bundles.isEmpty() && !hasLater, hasLater, leafIndex);
-    }
-
-    private CertifiedRange readRange(long firstHeight, int targetCount) {
-        return segments.query(firstHeight, (segment, index) -> {
-            long endOffset = index.getBlockOffset(firstHeight) + TARGET_RANGE_BYTES;
-            int blockCount = LongList.findFirstRow(
-                    (int) Math.min(targetCount, segment.range().lastHeight() - firstHeight + 1),
-                    row -> index.getBlockOffset(firstHeight + row) >= endOffset);
-            CertifiedHeader target = readCheckpoint(segment, index, firstHeight + blockCount - 1);
-            CertifiedHeader last = target.header().height() - firstHeight < CertifiedRange.MAX_ANCESTOR_COUNT
-                    ? target
-                    : readCheckpoint(segment, index, firstHeight);
-            long lastHeight = last.header().height();
-            if (lastHeight - firstHeight > CertifiedRange.MAX_ANCESTOR_COUNT) {
-                throw new HistoryUnavailableException(Reason.GAP, "no stored checkpoint is near height " + firstHeight);
+    /** Runs {@code query} on the section that holds {@code height}. */
+    private <T> T query(long height, HistorySection.Query<T> query) {
+        return queryCeiling(height, section -> {
+            if (height < section.getRange().firstHeight()) {
+                throw segments.createGapException("height " + height);
             }
-            return segments.readFile(segment, index.getBlockOffset(lastHeight), channel -> {
-                List<BlockHeader> headers = new ArrayList<>();
-                for (long height = firstHeight; height < lastHeight; height++) {
-                    BlockHeader header = BlockRecord.readHeader(
-                            channel, DiskRecord.Frame.read(channel, index.getBlockOffset(height)));
-                    index.checkHeader(height, header);
-                    headers.add(header);
-                }
-                return new CertifiedRange(headers, last);
-            });
+            return query.run(section);
         });
     }
 
-    private CertifiedHeader readCheckpoint(SegmentCatalog.Segment segment, SegmentIndex index, long height)
-            throws IOException {
-        OptionalLong offset = index.findCheckpointOffset(height);
-        if (offset.isEmpty()) {
-            return index.end();
-        }
-        return segments.readFile(
-                segment,
-                offset.getAsLong(),
-                channel -> DiskRecord.Frame.read(channel, offset.getAsLong())
-                        .decodeBody(channel, DiskRecord.Type.CHECKPOINT, CertifiedHeader::readFrom));
+    private <T> T queryLeaf(long leafIndex, HistorySection.Query<T> query) {
+        return queryCeiling(findSegmentOfLeaf(leafIndex), section -> {
+            if (leafIndex < section.getRange().firstIndex()
+                    || leafIndex >= section.getRange().endIndex()) {
+                throw createGapException(leafIndex);
+            }
+            return query.run(section);
+        });
+    }
+
+    /** Runs {@code query} on the segment that holds {@code height}, or else on its coded range, or else on the next segment. */
+    private <T> T queryCeiling(long height, HistorySection.Query<T> query) {
+        // A coded range waits for peers, so it must not run inside the query of a segment, which may hold a lock.
+        return segments.queryCeiling(
+                        height,
+                        (segment, index) -> isOnlyCoded(height, segment.range())
+                                ? Optional.<T>empty()
+                                : Optional.of(query.run(new SegmentSection(segments, segment, index))))
+                .orElseGet(() -> coded.get().query(height, query));
+    }
+
+    private SegmentRange findCeiling(long height) {
+        SegmentRange segment = segments.findCeiling(height);
+        return isOnlyCoded(height, segment) ? coded.get().query(height, HistorySection::getRange) : segment;
+    }
+
+    private boolean isOnlyCoded(long height, SegmentRange ceilingSegment) {
+        return height < ceilingSegment.firstHeight() && height <= coded.get().getHeldHeight();
     }
 
     /** Returns a height whose ceiling is the segment that holds {@code leafIndex}, or else the next segment. */
@@ -371,37 +349,31 @@ public final class LogHistory implements SubtreeSource {
         long height = newest.end().header().height();
         return leafIndex >= newest.startFrontier().size()
                 ? height
-                : findFirstSegment(height, range -> range.endIndex() > leafIndex);
+                : findFirstSegment(height, (_, range) -> range.endIndex() > leafIndex);
     }
 
     /** Returns the last height below {@code endHeight} that a segment holds, or 0. */
     private long findPreviousHeight(long endHeight) {
-        if (endHeight <= 1 || segments.findCeiling(endHeight - 1).firstHeight() < endHeight) {
+        if (endHeight <= 1 || findCeiling(endHeight - 1).firstHeight() < endHeight) {
             return endHeight - 1;
         }
-        return findFirstSegment(endHeight - 1, range -> range.firstHeight() >= endHeight) - 1;
+        return findFirstSegment(endHeight - 1, (_, range) -> range.firstHeight() >= endHeight) - 1;
     }
 
     /** Returns the lowest height whose ceiling satisfies a monotonic {@code predicate}, as that of {@code lastHeight} does. */
-    private long findFirstSegment(long lastHeight, Predicate<SegmentRange> predicate) {
+    private long findFirstSegment(long lastHeight, BiPredicate<Long, SegmentRange> predicate) {
         long low = 1;
         long high = lastHeight;
         while (low < high) {
             long middle = (low + high) >>> 1;
-            SegmentRange range = segments.findCeiling(middle);
-            if (predicate.test(range)) {
+            SegmentRange range = findCeiling(middle);
+            if (predicate.test(middle, range)) {
                 high = middle;
             } else {
                 low = range.lastHeight() + 1;
             }
         }
         return high;
-    }
-
-    private void checkLeafPresent(SegmentRange range, long leafIndex) {
-        if (leafIndex < range.firstIndex() || leafIndex >= range.endIndex()) {
-            throw createGapException(leafIndex);
-        }
     }
 
     private HistoryUnavailableException createGapException(long leafIndex) {

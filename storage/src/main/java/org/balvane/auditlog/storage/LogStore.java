@@ -103,7 +103,8 @@ public final class LogStore implements Closeable {
         }
         voteWriter = new VoteWriter(voteFile, result.slot(), logWriter::getSyncedPosition, health);
         maintenance = new HistoryMaintenance(catalog, listener, this::requestSeal);
-        history = new LogHistory(new LocalSegments(catalog, logWriter, maintenance), recentBlocks);
+        history = new LogHistory(
+                new LocalSegments(catalog, logWriter, maintenance), recentBlocks, maintenance::getCodedHistory);
     }
 
     /** Marks an empty or missing directory as that of a node in a new cluster, which has never voted. */
@@ -171,7 +172,7 @@ public final class LogStore implements Closeable {
     /** Reads the header of a committed block, even a pruned one. Blocks on the disk, and throws as {@link LogHistory} does. */
     public SignedHeader readSignedHeader(long height) {
         try {
-            return history.readBlock(height).signedHeader();
+            return history.readSignedHeader(height);
         } catch (HistoryUnavailableException e) {
             try {
                 SegmentRange range = catalog.findSealedCeiling(height);

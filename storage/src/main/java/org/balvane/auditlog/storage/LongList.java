@@ -4,7 +4,7 @@ import java.util.function.IntPredicate;
 import org.balvane.auditlog.format.Hash;
 
 /** One table of a segment's index, in memory or in a file. */
-interface LongList {
+public interface LongList {
     int size();
 
     long get(int index);

@@ -4,20 +4,20 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 
 /** A thread-safe cache of at most {@code capacity} values. */
-final class LruCache<K, V> {
+public final class LruCache<K, V> {
     private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
     private final int capacity;
 
-    interface Loader<V> {
+    public interface Loader<V> {
         V load() throws IOException;
     }
 
-    LruCache(int capacity) {
+    public LruCache(int capacity) {
         this.capacity = capacity;
     }
 
     /** Loads a missing value without holding the lock, so two threads may both load it. */
-    V get(K key, Loader<V> loader) throws IOException {
+    public V get(K key, Loader<V> loader) throws IOException {
         synchronized (values) {
             V value = values.get(key);
             if (value != null) {

@@ -11,7 +11,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** Lets a check read a file from its device. Unlike {@code O_DIRECT}, this works on every file system. */
-final class PageCache {
+public final class PageCache {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int POSIX_FADV_DONTNEED = 4;
 
@@ -24,7 +24,7 @@ final class PageCache {
     private PageCache() {}
 
     /** Asks the kernel to drop the clean pages of {@code file}. If it cannot be opened, the caller's read reports why. */
-    static void dropPages(Path file) {
+    public static void dropPages(Path file) {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY_CLOEXEC);
             if (descriptor >= 0) {

@@ -289,13 +289,23 @@ final class SegmentCatalog {
         });
         disk.syncDirectory(Disk.getParent(target));
         for (SegmentRange other : replaced) {
-            change(() -> {
-                disk.delete(layout.getSegment(other));
-                disk.delete(layout.getIndex(other));
-                disk.delete(layout.getPruneMarker(other));
-                disk.delete(layout.getPrunedHeaders(other));
-            });
+            delete(other);
         }
+    }
+
+    /** Deletes the files of a sealed segment, and its bucket if that is then empty. */
+    synchronized void delete(SegmentRange range) throws IOException {
+        Path bucket = Disk.getParent(layout.getSegment(range));
+        change(() -> {
+            disk.delete(layout.getSegment(range));
+            disk.delete(layout.getIndex(range));
+            disk.delete(layout.getPruneMarker(range));
+            disk.delete(layout.getPrunedHeaders(range));
+            if (Disk.list(bucket).isEmpty()) {
+                buckets.remove(SegmentRange.getBucket(range.lastHeight()));
+                disk.delete(bucket);
+            }
+        });
     }
 
     /** Derives the index of a sealed segment again; throws {@link FormatException} if the segment is damaged. */

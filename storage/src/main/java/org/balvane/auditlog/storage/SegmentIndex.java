@@ -14,7 +14,6 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
-import org.balvane.auditlog.format.merkle.MerkleHashes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,25 +84,13 @@ record SegmentIndex(
 
     /** Returns the root of a subtree that ends in this segment or is part of its start frontier. */
     Optional<Hash> findSubtreeRoot(int level, long index) {
-        long firstLeaf = index << level;
-        long endLeaf = (index + 1) << level;
-        long startSize = startFrontier.size();
-        if (endLeaf <= startSize) {
-            return startSize >> level == index + 1 && index % 2 == 0
-                    ? Optional.of(startFrontier.subtreeRoots().get(Long.bitCount(firstLeaf)))
-                    : Optional.empty();
-        } else if (endLeaf > end.header().treeSize()) {
-            return Optional.empty();
-        } else if (level == 0) {
-            return Optional.of(getTable(IndexTable.LEAVES).getHash((int) (index - startSize)));
-        } else if (level < MIN_NODE_LEVEL) {
-            return findSubtreeRoot(level - 1, 2 * index)
-                    .flatMap(left -> findSubtreeRoot(level - 1, 2 * index + 1)
-                            .map(right -> MerkleHashes.hashChildren(left, right)));
-        }
-        int depth = level - MIN_NODE_LEVEL;
-        long row = countNodes((endLeaf >> MIN_NODE_LEVEL) - 1) + depth - countNodes(startSize >> MIN_NODE_LEVEL);
-        return Optional.of(getTable(IndexTable.NODES).getHash((int) row));
+        return new StoredSubtrees(
+                        startFrontier,
+                        end.header().treeSize(),
+                        MIN_NODE_LEVEL,
+                        getTable(IndexTable.LEAVES)::getHash,
+                        getTable(IndexTable.NODES)::getHash)
+                .findRoot(level, index);
     }
 
     /** Returns the bundles of {@code producer} in log order. */
@@ -153,10 +140,5 @@ record SegmentIndex(
         return IntStream.range(first, last)
                 .filter(row -> table.get(row) >> 32 == checksum)
                 .map(row -> (int) table.get(row));
-    }
-
-    /** Returns the number of complete subtrees in a tree of {@code leafCount} leaves. */
-    private static long countNodes(long leafCount) {
-        return 2 * leafCount - Long.bitCount(leafCount);
     }
 }

@@ -4,6 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** A directory that is deleted with its files when it is closed. */
 public record TemporaryDirectory(Path path) implements Closeable {
@@ -13,9 +15,10 @@ public record TemporaryDirectory(Path path) implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (Path file : Disk.list(path)) {
-            Files.delete(file);
+        try (Stream<Path> paths = Files.walk(path)) {
+            for (Path file : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
         }
-        Files.delete(path);
     }
 }

@@ -31,14 +31,15 @@ final class ArchitectureTest {
         "consensus, format ledger",
         "storage, format",
         "transport, format",
-        "node, format ledger consensus storage transport",
+        "custody, format ledger storage",
+        "node, format ledger consensus storage custody transport",
         "client, format transport",
         "gateway, format transport client",
-        "audit, format ledger storage",
+        "audit, format ledger storage custody",
         "launcher, format storage transport node client gateway",
         "history, history",
         "loadgen, format transport client gateway launcher history",
-        "cli, format ledger consensus storage transport node client gateway audit launcher loadgen",
+        "cli, format ledger consensus storage custody transport node client gateway audit launcher loadgen",
     })
     void moduleUsesOnlyItsDependencies(String module, String dependencies) {
         String[] allowedPackages = getPackages((module + " " + dependencies).split(" ", -1));
@@ -112,7 +113,7 @@ final class ArchitectureTest {
     void offlineVerificationHasNoNetworkCode() {
         noClasses()
                 .that()
-                .resideInAnyPackage(getPackages("audit", "ledger", "storage", "format"))
+                .resideInAnyPackage(getPackages("audit", "custody", "ledger", "storage", "format"))
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching("javax?\\.net\\..*|java\\.nio\\.channels\\..*(Socket|Datagram).*|io\\.netty\\..*")

@@ -45,7 +45,12 @@ final class StatusText {
             return "UNAVAILABLE to this client: no node answered, so the leader and size are unknown";
         }
         return (shard.leader() == null ? "no leader" : "leader " + shard.leader()) + ", term " + shard.term()
-                + ", epoch " + shard.epoch() + ", size " + shard.size() + "; " + describeTolerance(shard);
+                + ", epoch " + shard.epoch() + ", size " + shard.size()
+                + (shard.codedSize() == 0
+                        ? ""
+                        : " (" + shard.codedSize() + " coded, with "
+                                + shard.fragmentHolders().size() + " holders)")
+                + "; " + describeTolerance(shard);
     }
 
     private static String describeTolerance(ShardStatus shard) {

@@ -9,7 +9,11 @@ import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.PolicyOptions;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
@@ -66,6 +70,9 @@ public final class ClusterCommand {
                 description = "A JVM option of every node, kept for later starts: --jvm-option=-Xmx2g. Repeatable.")
         List<String> jvmOptions = new ArrayList<>();
 
+        @Mixin
+        PolicyOptions policy = new PolicyOptions();
+
         void generate(Path directory, @Nullable Path hostsFile) throws IOException {
             int members = Objects.requireNonNullElse(memberCount, DEFAULT_MEMBER_COUNT);
             int shards = Objects.requireNonNullElse(shardCount, 1);
@@ -75,7 +82,23 @@ public final class ClusterCommand {
             int port = Objects.requireNonNullElseGet(
                     basePort,
                     () -> hostsFile == null ? ClusterGenerator.findFreeBasePort(hosts) : DEFAULT_MULTI_HOST_BASE_PORT);
-            ClusterGenerator.generate(directory, hosts, port, settings, jvmOptions);
+            ConfigurationExtension extension = policy.applyTo(ConfigurationExtension.EMPTY);
+            ClusterGenerator.generate(
+                    directory,
+                    hosts,
+                    port,
+                    settings,
+                    jvmOptions,
+                    newMembers -> Configuration.createGenesis(newMembers).withExtension(extension));
+        }
+
+        void checkPolicyMatches(Path genesisFile) throws IOException {
+            ConfigurationExtension extension =
+                    GenesisFile.read(genesisFile).getNewest().extension();
+            if (!policy.applyTo(extension).equals(extension)) {
+                throw new FormatException("the existing cluster has the settings " + extension.settings()
+                        + "; change its policy with 'configuration propose'");
+            }
         }
 
         void checkMatches(NodeId lastNode) {
@@ -145,6 +168,7 @@ public final class ClusterCommand {
             layout.generate(directory.path, null);
         } else {
             layout.checkMatches(directory.open().getNodes().getLast());
+            layout.checkPolicyMatches(new ClusterDirectory(directory.path).getGenesisFile());
             ClusterGenerator.updateOptions(directory.path, layout.settings, layout.jvmOptions);
         }
         LocalCluster cluster = directory.open();

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.cli.PolicyOptions;
 import org.balvane.auditlog.format.Auditor;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
@@ -16,6 +17,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.PublicKey;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code configuration propose}, and the successor that they describe. */
@@ -38,6 +40,9 @@ final class ProposedChanges {
     @Option(names = "--remove-auditor", paramLabel = "NAME")
     private List<String> removedAuditors = List.of();
 
+    @Mixin
+    private PolicyOptions policy = new PolicyOptions();
+
     private static final Pattern NUMBER_PAIR = Pattern.compile("([0-9]{1,3}):([0-9]{1,10})");
 
     private record MemberItem(int member, int number) {}
@@ -56,7 +61,7 @@ final class ProposedChanges {
                 updateMembers(chain),
                 updateAuditors(current),
                 List.copyOf(revoked),
-                current.extension()));
+                policy.applyTo(current.extension())));
     }
 
     private List<Member> updateMembers(ConfigurationChain chain) throws IOException {

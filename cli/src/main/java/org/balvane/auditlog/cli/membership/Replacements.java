@@ -9,10 +9,16 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.history.CodeParameters;
+import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.jspecify.annotations.Nullable;
 
-/** The members that a successor replaces. Their nodes start on empty disks, and recover only from a quorum of intact ones. */
-record Replacements(MemberSet members) {
+/**
+ * The members that a successor replaces. Their nodes start on empty disks, and recover only from a quorum of intact ones.
+ *
+ * @param hasHistoryPolicy whether history may be coded before the successor activates
+ */
+record Replacements(MemberSet members, boolean hasHistoryPolicy) {
     /** Throws if the members that remain are no quorum. */
     static Replacements checkSuccessor(Configuration current, Configuration successor) {
         MemberSet members = MemberSet.select(
@@ -26,7 +32,7 @@ record Replacements(MemberSet members) {
             throw new FormatException("the proposal replaces " + members.size() + " members; expected at most "
                     + maxCount + ", because new nodes recover from a quorum of intact disks");
         }
-        return new Replacements(members);
+        return new Replacements(members, HistoryPolicy.find(current) != null);
     }
 
     /** Throws if a newcomer has an earlier TLS authority, whose certificates and sealed entries would count as its own. */
@@ -69,9 +75,29 @@ record Replacements(MemberSet members) {
                 voters.stream().filter(node -> !node.fetchingHistory()).toList();
         int minHolderCount = status.nodes().size() - status.quorum() + 1;
         return holders.size() >= minHolderCount
-                ? null
+                ? findCustodyProblem(status)
                 : "of the members that remain, only " + listMembers(holders) + " have their history of shard "
                         + status.shard() + "; expected " + minHolderCount + ", so that an honest one is among them";
+    }
+
+    /**
+     * A quorum of holders has enough honest ones to rebuild each range. Replacing a holder must also leave the margin, or all other
+     * members in a cluster too small for that. Replacing a member that holds nothing can only help.
+     */
+    private @Nullable String findCustodyProblem(ShardStatus status) {
+        List<Integer> remaining = status.fragmentHolders().stream()
+                .filter(member -> !members.contains(member))
+                .toList();
+        int requiredCount = remaining.size() == status.fragmentHolders().size()
+                ? status.quorum()
+                : Math.min(
+                        CodeParameters.getRequiredHolderCount(status.getMemberCount(), status.quorum()),
+                        status.getMemberCount() - 1);
+        return remaining.size() >= requiredCount || (!hasHistoryPolicy && status.codedSize() == 0)
+                ? null
+                : "of the members that remain, only " + remaining
+                        + " hold their fragments of the coded history of shard " + status.shard() + "; expected "
+                        + requiredCount;
     }
 
     private static List<Integer> listMembers(List<ShardStatus.Node> nodes) {

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -18,11 +20,16 @@ import org.balvane.auditlog.audit.ConfigurationChanges;
 import org.balvane.auditlog.audit.Finding;
 import org.balvane.auditlog.audit.SegmentInventory;
 import org.balvane.auditlog.audit.ShardReport;
+import org.balvane.auditlog.custody.CodedDirectory;
+import org.balvane.auditlog.custody.SegmentRebuilder;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.TemporaryDirectory;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -47,8 +54,15 @@ final class LogArguments {
 
     @Option(
             names = "--allow-pruned",
-            description = "Accept a data directory whose oldest segments were pruned, without their archive.")
+            description = "Accept a data directory whose oldest segments were pruned or coded, without their content.")
     private boolean allowPruned;
+
+    @Option(
+            names = "--rebuild-directory",
+            paramLabel = "D",
+            description =
+                    "Keep the segments that are rebuilt from coded history here, as an archive (default: a temporary directory).")
+    private @Nullable Path rebuildDirectory;
 
     @Option(names = "--json", description = "Print the full report as JSON.")
     private boolean json;
@@ -58,6 +72,8 @@ final class LogArguments {
             paramLabel = "PATH",
             description = "Data directories, archives, or directories that hold them. All copies are compared.")
     private List<Path> paths;
+
+    private List<String> rebuildProblems = List.of();
 
     record JsonReport(
             int version,
@@ -80,6 +96,21 @@ final class LogArguments {
         }
         SegmentInventory inventory = SegmentInventory.scan(paths);
         AuditOptions options = new AuditOptions(receiptFiles, wholeCluster, until, allSignatures, allowPruned);
+        if (inventory.getDataDirectories().stream().map(CodedDirectory::new).noneMatch(CodedDirectory::exists)) {
+            return runAudit(chain, inventory, options);
+        }
+        try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
+            Path output = rebuildDirectory == null ? temporary.path() : Files.createDirectories(rebuildDirectory);
+            rebuildProblems = SegmentRebuilder.rebuildSegments(chain, inventory.getDataDirectories(), output);
+            List<Path> allPaths = SegmentFiles.list(output).isEmpty()
+                    ? paths
+                    : Stream.concat(paths.stream(), Stream.of(output)).toList();
+            return runAudit(chain, SegmentInventory.scan(allPaths), options);
+        }
+    }
+
+    private static AuditReport runAudit(ConfigurationChain chain, SegmentInventory inventory, AuditOptions options)
+            throws IOException, VerificationException {
         if (inventory.getByteCount() < MIN_PROGRESS_BAR_BYTES) {
             return Audit.run(chain, inventory, options, _ -> {});
         }
@@ -102,8 +133,16 @@ final class LogArguments {
         output.flush();
         if (!report.findings().isEmpty()) {
             Finding first = report.findings().getFirst();
-            throw new VerificationException(
-                    first + (first.kind() == Finding.Kind.PRUNED ? "; add the archive's path, or --allow-pruned" : ""));
+            throw new VerificationException(first
+                    + switch (first.kind()) {
+                        case PRUNED -> "; add the archive's path, or --allow-pruned";
+                        case CODED ->
+                            rebuildProblems.stream()
+                                            .map(problem -> "; " + problem)
+                                            .collect(Collectors.joining())
+                                    + "; add other members' data directories, or --allow-pruned";
+                        default -> "";
+                    });
         }
     }
 

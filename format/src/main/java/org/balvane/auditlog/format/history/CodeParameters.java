@@ -29,8 +29,11 @@ public record CodeParameters(int memberCount, int dataCount) implements Encodabl
 
     /** Returns how many members must sign a custody certificate. Those beyond a quorum are the margin for lost disks. */
     public static int getRequiredHolderCount(Configuration configuration) {
-        int quorum = configuration.getQuorum();
-        return quorum + Math.ceilDiv(configuration.getVoters().size() - quorum, 2);
+        return getRequiredHolderCount(configuration.getVoters().size(), configuration.getQuorum());
+    }
+
+    public static int getRequiredHolderCount(int voterCount, int quorum) {
+        return quorum + Math.ceilDiv(voterCount - quorum, 2);
     }
 
     public static CodeParameters readFrom(Decoder decoder) {

@@ -43,6 +43,11 @@ public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Enco
     }
 
     public Extension extend(Bytes leafHashes) {
+        return extend(leafHashes, MIN_LISTED_LEVEL);
+    }
+
+    /** Lists the completed subtrees from {@code minListedLevel} up instead. */
+    public Extension extend(Bytes leafHashes, int minListedLevel) {
         List<Hash> completedRoots = new ArrayList<>();
         List<Hash> stack = new ArrayList<>(subtreeRoots);
         long leafIndex = size;
@@ -50,7 +55,7 @@ public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Enco
             Hash root = Hash.readFrom(leafHashes.array(), leafHashes.offset() + offset);
             for (int level = 1; level <= Long.numberOfTrailingZeros(~leafIndex); level++) {
                 root = MerkleHashes.hashChildren(stack.removeLast(), root);
-                if (level >= MIN_LISTED_LEVEL) {
+                if (level >= minListedLevel) {
                     completedRoots.add(root);
                 }
             }

@@ -8,10 +8,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
@@ -44,13 +42,7 @@ final class HistoryClient {
     /** Returns the connected peers in random order. */
     Deque<Integer> listPeers() throws InterruptedException {
         List<Integer> peers = new ArrayList<>();
-        try {
-            network.getConnectedPeers()
-                    .get(MIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .forEach(peers::add);
-        } catch (ExecutionException | TimeoutException e) {
-            return new ArrayDeque<>();
-        }
+        network.awaitConnectedPeers().forEach(peers::add);
         Collections.shuffle(peers);
         return new ArrayDeque<>(peers);
     }

@@ -1,7 +1,10 @@
 package org.balvane.auditlog.node.history;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.mesh.Mesh;
@@ -12,6 +15,15 @@ public interface HistoryNetwork {
     CompletableFuture<MemberSet> getConnectedPeers();
 
     void send(int member, Bytes message);
+
+    /** Returns no peer if the event loop does not answer. */
+    default MemberSet awaitConnectedPeers() throws InterruptedException {
+        try {
+            return getConnectedPeers().get(HistoryClient.MIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            return MemberSet.EMPTY;
+        }
+    }
 
     /** Uses {@code channel} of {@code mesh}, and drops a message rather than lengthen a long queue. */
     static HistoryNetwork create(Mesh mesh, int channel, Executor eventLoop) {

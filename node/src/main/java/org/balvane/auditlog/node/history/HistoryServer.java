@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.storage.Pacer;
 import org.balvane.auditlog.transport.api.Response;
 
 /** Answers peers' history requests in turn, one per peer, at a bounded rate on a thread that exists only when needed. */

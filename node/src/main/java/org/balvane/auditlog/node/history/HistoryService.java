@@ -2,34 +2,26 @@ package org.balvane.auditlog.node.history;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
+import org.balvane.auditlog.custody.BackgroundLoops;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.transport.api.Response;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps a store's old history complete and intact, and serves it to peers. It works beside the replica, never in it. */
 public final class HistoryService implements AutoCloseable {
     public static final int DEFAULT_SCRUB_BYTES_PER_SECOND = 4 * 1024 * 1024;
 
-    private static final Logger LOG = LoggerFactory.getLogger(HistoryService.class);
-    private static final Duration ERROR_PAUSE = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final HistoryServer server;
     private final HistoryClient client;
     private final HistoryMaintenance maintenance;
-    private final List<Thread> threads;
+    private final BackgroundLoops loops = new BackgroundLoops();
     private final HistoryStatusTracker tracker;
-
-    private interface Step {
-        void run() throws IOException, InterruptedException;
-    }
 
     /**
      * Starts the service. Close it before the store.
@@ -54,10 +46,9 @@ public final class HistoryService implements AutoCloseable {
                 client,
                 scheduler,
                 tracker);
-        threads = List.of(
-                startLoop("history-poller", this::pollOperatorActions),
-                startLoop("history-repairer", repairer::runRound),
-                startLoop("history-scrubber", new Scrubber(store, scrubBytesPerSecond)::scrubNextSegment));
+        loops.start("history-poller", this::pollOperatorActions);
+        loops.start("history-repairer", repairer::runRound);
+        loops.start("history-scrubber", new Scrubber(store, scrubBytesPerSecond)::scrubNextSegment);
     }
 
     /** Returns whether a message is a request or may answer one; throws {@link FormatException} if it is too long. */
@@ -87,14 +78,7 @@ public final class HistoryService implements AutoCloseable {
     @Override
     public void close() {
         server.stop();
-        threads.forEach(Thread::interrupt);
-        try {
-            for (Thread thread : threads) {
-                thread.join();
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        loops.close();
     }
 
     /** Has its own thread, because the repairer waits for peers. */
@@ -102,33 +86,5 @@ public final class HistoryService implements AutoCloseable {
         maintenance.pollSealRequest();
         tracker.pollDisk();
         Thread.sleep(POLL_INTERVAL);
-    }
-
-    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the raised priority of the event loop.
-    private static Thread startLoop(String name, Step step) {
-        return Thread.ofPlatform()
-                .name(name)
-                .daemon()
-                .priority(Thread.NORM_PRIORITY)
-                .start(() -> {
-                    try {
-                        while (!Thread.interrupted()) {
-                            runStep(step);
-                        }
-                    } catch (InterruptedException e) {
-                        LOG.debug("{} stopped", name);
-                    }
-                });
-    }
-
-    private static void runStep(Step step) throws InterruptedException {
-        try {
-            step.run();
-        } catch (IOException | RuntimeException e) {
-            if (!Thread.currentThread().isInterrupted()) {
-                LOG.warn("{} failed and will continue", Thread.currentThread().getName(), e);
-            }
-            Thread.sleep(ERROR_PAUSE);
-        }
     }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.Pacer;
 import org.balvane.auditlog.storage.SegmentRange;
 
 /** Reads the sealed segments in a cycle, so that damage is found while peers still hold good copies. */

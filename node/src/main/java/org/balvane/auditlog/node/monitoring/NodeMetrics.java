@@ -16,11 +16,13 @@ import java.util.Locale;
 import java.util.Map;
 import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.custody.CustodyService;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Release;
 import org.balvane.auditlog.format.UpgradeConsent;
+import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Standing;
 import org.balvane.auditlog.transport.Counters;
@@ -157,6 +159,20 @@ public final class NodeMetrics {
             setMemberGauge("member_eligible", "1 if a member may lead", member, standing.eligible() ? 1 : 0);
             setMemberGauge("member_banned", "1 if a member is banned", member, standing.banned() ? 1 : 0);
         }
+    }
+
+    public void updateCustody(LedgerState state, CustodyService custody) {
+        CertifiedRanges ranges = state.getRanges();
+        getGauge("coded_size", "Entries under a custody certificate")
+                .set((double) ranges.coded().endIndex());
+        getGauge("coded_ranges", "Ranges under a custody certificate")
+                .set((double) ranges.coded().getCount());
+        getGauge("custody_holders", "Current members that have certified a fragment of every coded range")
+                .set(ranges.holders().size());
+        getGauge("missing_fragments", "Coded ranges whose fragment awaits repair")
+                .set((double) custody.countMissingFragments());
+        getGauge("coding_delay_seconds", "How much longer than the policy allows full copies have stayed")
+                .set(custody.getDelayMillis() / 1000.0);
     }
 
     public void updateAnchor(int shard, long treeSize) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.Admission;
@@ -19,6 +20,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
@@ -30,6 +32,7 @@ public final class ReplicaAdapter implements ServedReplica {
     private final boolean wasDiskIntact;
     private final ReplicaHealth health;
     private final Supplier<Response.HistoryStatus> historyStatus;
+    private final LongSupplier missingFragmentCount;
     private final Executor guard;
 
     /** The {@code guard} runs each event at once, unless the replica has failed, and takes over its exceptions. */
@@ -38,7 +41,9 @@ public final class ReplicaAdapter implements ServedReplica {
             boolean wasDiskIntact,
             ReplicaHealth health,
             Supplier<Response.HistoryStatus> historyStatus,
+            LongSupplier missingFragmentCount,
             Executor guard) {
+        this.missingFragmentCount = missingFragmentCount;
         this.historyStatus = historyStatus;
         this.health = health;
         this.replica = replica;
@@ -129,6 +134,11 @@ public final class ReplicaAdapter implements ServedReplica {
                                 change.previousTerm(), change.previousLeader(), describeTermEnd(change)))
                         .toList(),
                 votingProblem);
+    }
+
+    @Override
+    public CustodyStatus getCustodyStatus() {
+        return new CustodyStatus(getState().getRanges().coded().endIndex(), missingFragmentCount.getAsLong());
     }
 
     @Override

@@ -53,6 +53,7 @@ final class RevocationService {
                 || request instanceof Request.GetStatus
                 || request instanceof Request.GetHistoryStatus
                 || request instanceof Request.GetRelease
+                || request instanceof Request.GetCustodyStatus
                 || request instanceof Request.GetProducerState
                 || request instanceof Request.GetSessionStart
                 || request instanceof Request.SubmitRevocation) {

@@ -9,6 +9,7 @@ import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
@@ -47,6 +48,8 @@ public interface ServedReplica {
     NodeStatus getStatus();
 
     Response.HistoryStatus getHistoryStatus();
+
+    CustodyStatus getCustodyStatus();
 
     List<Evidence> getEvidence();
 }

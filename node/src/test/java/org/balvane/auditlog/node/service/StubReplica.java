@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
@@ -88,6 +89,11 @@ final class StubReplica implements ServedReplica {
     @Override
     public List<Evidence> getEvidence() {
         return List.of();
+    }
+
+    @Override
+    public CustodyStatus getCustodyStatus() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -101,6 +101,10 @@ abstract class OfflineTestBase {
 
     /** Returns what the independent verifier prints for {@code path}, errors included. */
     String runGoVerifier(String kind, Path path) throws Exception {
+        return runGoVerifier(kind, genesis, path);
+    }
+
+    static String runGoVerifier(String kind, Path genesis, Path path) throws Exception {
         ExternalPrograms.requireProgram("go", "golang-go");
         return new ProcessBuilder("go", "run", ".", kind, genesis.toString(), path.toString())
                 .directory(

@@ -67,7 +67,8 @@ public sealed interface Request extends Encodable {
             .register(
                     23,
                     SubmitCertificateRevocation.class,
-                    decoder -> new SubmitCertificateRevocation(CertificateRevocation.readFrom(decoder)));
+                    decoder -> new SubmitCertificateRevocation(CertificateRevocation.readFrom(decoder)))
+            .register(25, GetCustodyStatus.class, decoder -> new GetCustodyStatus());
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -239,6 +240,12 @@ public sealed interface Request extends Encodable {
 
     /** Asks for a {@link NodeStatus}. */
     record GetStatus() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+
+    /** Asks for a {@link CustodyStatus}. */
+    record GetCustodyStatus() implements Request {
         @Override
         public void writeTo(Encoder encoder) {}
     }

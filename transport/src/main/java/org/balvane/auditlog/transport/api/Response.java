@@ -36,6 +36,7 @@ public sealed interface Response extends Encodable
                 Response.PrunedConflict,
                 Response.HistoryStatus,
                 ReleaseStatus,
+                CustodyStatus,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
@@ -71,6 +72,7 @@ public sealed interface Response extends Encodable
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
+            .register(20, CustodyStatus.class, CustodyStatus::readFrom)
             .register(18, ReleaseStatus.class, ReleaseStatus::readFrom)
             .register(16, HistoryStatus.class, HistoryStatus::readFrom)
             .register(

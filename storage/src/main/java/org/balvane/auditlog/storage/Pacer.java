@@ -1,19 +1,19 @@
-package org.balvane.auditlog.node.history;
+package org.balvane.auditlog.storage;
 
 import java.util.concurrent.TimeUnit;
 
 /** Limits the rate of one thread's work by making it sleep. */
-final class Pacer {
+public final class Pacer {
     private static final long MIN_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final long bytesPerSecond;
     private long dueNanos = System.nanoTime();
 
-    Pacer(long bytesPerSecond) {
+    public Pacer(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
     }
 
-    void pace(long byteCount) throws InterruptedException {
+    public void pace(long byteCount) throws InterruptedException {
         long nowNanos = System.nanoTime();
         long delayNanos = Math.max(0, dueNanos - nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
         dueNanos = nowNanos + delayNanos;

@@ -1,0 +1,41 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.balvane.auditlog</groupId>
+    <artifactId>auditlog-parent</artifactId>
+    <version>${revision}</version>
+  </parent>
+  <artifactId>auditlog-custody</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-ledger</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-format</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-ledger</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,177 @@
+package org.balvane.auditlog.custody;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.format.history.RangeSeries;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
+import org.balvane.auditlog.format.merkle.MerkleHashes;
+import org.balvane.auditlog.format.merkle.RangeProof;
+import org.balvane.auditlog.storage.ReadableFile;
+
+/**
+ * The statements of the logged custody certificates, in a file of fixed-length rows, so that neither memory nor start-up time depends
+ * on their number. Row {@code i} also has the root of the largest subtree of statements that ends with it, from which proofs are built.
+ * One thread may write while others read.
+ */
+final class CustodyCatalog {
+    private static final int ROW_BYTES = Custody.LENGTH + Hash.LENGTH + Integer.BYTES;
+
+    private final Path path;
+    private final AtomicLong firstDamagedRow = new AtomicLong(Long.MAX_VALUE);
+    private volatile RangeSeries series = RangeSeries.EMPTY;
+
+    private record Row(Custody custody, Hash subtreeRoot) {}
+
+    /** Reads {@code path}, which need not exist, and changes nothing. */
+    CustodyCatalog(Path path) throws IOException {
+        this.path = path;
+        loadPrefix(Files.exists(path) ? Files.size(path) / ROW_BYTES : 0);
+    }
+
+    RangeSeries getSeries() {
+        return series;
+    }
+
+    /** Throws {@link FormatException} if the row is damaged, as do the other reads. */
+    Custody read(long number) throws IOException {
+        return readRow(number).custody();
+    }
+
+    /** Returns the statement of the range that holds the certified {@code height}. */
+    Custody findByHeight(long height) throws IOException {
+        long low = 0;
+        long high = series.getCount() - 1;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (read(middle).range().lastHeight() >= height) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        Custody custody = read(low);
+        FormatException.checkRange(
+                "the height's distance from the end of " + custody.range(),
+                custody.range().lastHeight() - height,
+                0,
+                RangeDescriptor.MAX_BLOCK_COUNT);
+        return custody;
+    }
+
+    /** Proves the statements from {@code firstNumber} to {@code endNumber}, exclusive, in the tree of the first {@code count}. */
+    RangeProof prove(long firstNumber, long endNumber, long count) throws IOException {
+        try {
+            return RangeProof.build(this::readSubtreeRoot, firstNumber, endNumber, count);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    /** Durably appends {@code statements}, which the caller has verified against a checkpoint. */
+    void append(List<Custody> statements) throws IOException {
+        RangeSeries extended = series;
+        Encoder rows = new Encoder();
+        for (Custody custody : statements) {
+            extended = extended.append(custody.range(), custody);
+            Bytes row = new Encoder()
+                    .write(custody)
+                    .write(extended.statements().subtreeRoots().getLast())
+                    .toBytes();
+            rows.writeRaw(row).writeRaw(computeChecksum(row));
+        }
+        Path directory = Objects.requireNonNull(path.getParent());
+        AtomicFiles.createDirectories(directory);
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            long offset = series.getCount() * ROW_BYTES;
+            Channels.newOutputStream(channel.truncate(offset).position(offset))
+                    .write(rows.toBytes().toByteArray());
+            channel.force(false);
+        }
+        AtomicFiles.syncDirectory(directory);
+        series = extended;
+    }
+
+    /** Forgets the rows from the first one that a read found damaged, so that they are appended again. Returns whether there was one. */
+    boolean dropDamagedRows() throws IOException {
+        boolean isDamaged = firstDamagedRow.get() < series.getCount();
+        if (isDamaged) {
+            loadPrefix(Math.min(firstDamagedRow.get(), Files.exists(path) ? Files.size(path) / ROW_BYTES : 0));
+        }
+        return isDamaged;
+    }
+
+    private void loadPrefix(long maxCount) throws IOException {
+        for (long count = maxCount; ; count = Math.min(count - 1, firstDamagedRow.get())) {
+            firstDamagedRow.set(Long.MAX_VALUE);
+            try {
+                series = readSeries(count);
+                return;
+            } catch (FormatException _) {
+                // The prefix before the damaged row is tried next.
+            }
+        }
+    }
+
+    private RangeSeries readSeries(long count) throws IOException {
+        if (count == 0) {
+            return RangeSeries.EMPTY;
+        }
+        List<Hash> frontier = new ArrayList<>();
+        for (long end = count; end > 0; end -= Long.lowestOneBit(end)) {
+            frontier.addFirst(readRow(end - 1).subtreeRoot());
+        }
+        RangeDescriptor last = read(count - 1).range();
+        return new RangeSeries(last.lastHeight(), last.endIndex(), new MerkleFrontier(count, frontier));
+    }
+
+    private Hash readSubtreeRoot(int level, long index) {
+        try {
+            if (index % 2 == 0) {
+                return readRow(((index + 1) << level) - 1).subtreeRoot();
+            }
+            return level == 0
+                    ? RangeSeries.hashStatement(read(index))
+                    : MerkleHashes.hashChildren(
+                            readSubtreeRoot(level - 1, 2 * index), readSubtreeRoot(level - 1, 2 * index + 1));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Row readRow(long number) throws IOException {
+        try (ReadableFile input = ReadableFile.open(path)) {
+            Decoder decoder = new Decoder(input.read(number * ROW_BYTES, ROW_BYTES));
+            Row row = new Row(Custody.readFrom(decoder), decoder.readHash());
+            if (!computeChecksum(decoder.sliceFrom(0)).equals(decoder.readRaw(Integer.BYTES))
+                    || row.custody().range().number() != number) {
+                throw new FormatException("its checksum or number is wrong");
+            }
+            return row;
+        } catch (FormatException | NoSuchFileException e) {
+            firstDamagedRow.accumulateAndGet(number, Math::min);
+            throw new FormatException("row " + number + " of " + path + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    private static Bytes computeChecksum(Bytes row) {
+        return Hash.compute(row).toBytes().slice(0, Integer.BYTES);
+    }
+}

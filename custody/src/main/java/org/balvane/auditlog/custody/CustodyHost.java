@@ -1,0 +1,24 @@
+package org.balvane.auditlog.custody;
+
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Signer;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link CustodyService} needs of its node. Any thread may call it. */
+public interface CustodyHost {
+    /** Returns the other members whose nodes are connected. It may block briefly. */
+    MemberSet getConnectedPeers() throws InterruptedException;
+
+    /** The message may be lost. */
+    void send(MemberSet recipients, Bytes message);
+
+    /** Offers a record to the log. */
+    void submitRecord(ControlRecord record);
+
+    /** Returns the node's private key for {@code key}, or null. */
+    @Nullable
+    Signer findSigner(PublicKey key);
+}

@@ -1,0 +1,101 @@
+package org.balvane.auditlog.custody;
+
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.TaggedCodec;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.RangeSeries;
+import org.balvane.auditlog.format.merkle.RangeProof;
+
+/** The messages with which nodes certify and rebuild coded ranges. A response repeats its request's id. */
+sealed interface CustodyMessage extends Encodable {
+    int MAX_STATEMENT_COUNT = 1024;
+
+    TaggedCodec<CustodyMessage> CODEC = new TaggedCodec<CustodyMessage>("custody message", 256)
+            .register(0, Vote.class, decoder -> new Vote(Custody.readFrom(decoder), Signature.readFrom(decoder)))
+            .register(
+                    1,
+                    GetCells.class,
+                    decoder -> new GetCells(decoder.readI64(), decoder.readU64(), decoder.readU32(), decoder.readU8()))
+            .register(2, GetHeaders.class, decoder -> new GetHeaders(decoder.readI64(), decoder.readU64()))
+            .register(
+                    3,
+                    GetStatements.class,
+                    decoder -> new GetStatements(decoder.readI64(), decoder.readU64(), decoder.readU64()))
+            .register(
+                    4,
+                    Response.class,
+                    decoder -> new Response(decoder.readI64(), decoder.readBytes("response", RangeHeaders.MAX_LENGTH)),
+                    RangeHeaders.MAX_LENGTH);
+
+    sealed interface Request extends CustodyMessage {
+        long id();
+    }
+
+    record Vote(Custody custody, Signature signature) implements CustodyMessage {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(custody).write(signature);
+        }
+    }
+
+    /** Asks for {@link Cells}. */
+    record GetCells(long id, long rangeNumber, int firstStripe, int stripeCount) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeI64(rangeNumber).writeU32(firstStripe).writeU8(stripeCount);
+        }
+    }
+
+    /** Asks for {@link RangeHeaders}. */
+    record GetHeaders(long id, long rangeNumber) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeI64(rangeNumber);
+        }
+    }
+
+    /** Asks for {@link Statements} from {@code firstNumber} on, in the tree of the first {@code rangeCount}. */
+    record GetStatements(long id, long firstNumber, long rangeCount) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeI64(firstNumber).writeI64(rangeCount);
+        }
+    }
+
+    /** The requesting thread decodes {@code body}, which is empty if the peer lacks the answer. */
+    record Response(long id, Bytes body) implements CustodyMessage {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).write(body);
+        }
+    }
+
+    record Statements(List<Custody> statements, RangeProof proof) implements Encodable {
+        static Statements readFrom(Decoder decoder) {
+            return new Statements(
+                    decoder.readList("statement", MAX_STATEMENT_COUNT, Custody::readFrom),
+                    RangeProof.readFrom(decoder));
+        }
+
+        void verify(long firstNumber, RangeSeries series) throws VerificationException {
+            Encoder hashes = new Encoder();
+            statements.forEach(custody -> hashes.write(RangeSeries.hashStatement(custody)));
+            proof.verify(
+                    firstNumber,
+                    hashes.toBytes(),
+                    series.getCount(),
+                    series.statements().computeRoot());
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeList(statements).write(proof);
+        }
+    }
+}

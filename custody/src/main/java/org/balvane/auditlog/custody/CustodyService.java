@@ -1,0 +1,153 @@
+package org.balvane.auditlog.custody;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.LogStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Codes a node's old history, deletes its full copy, and serves and repairs its fragments. It works beside the replica, never in it,
+ * and has no thread until the shard has a policy.
+ */
+public final class CustodyService implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** Bounds the work that a flood of votes causes. */
+    private static final Duration MIN_PAUSE = Duration.ofMillis(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(CustodyService.class);
+
+    private final RangeStore store;
+    private final PeerGatherer gatherer;
+    private final CustodyServer server;
+    private final CustodyVoter voter;
+    private final Custodian custodian;
+    private final RangeScrubber scrubber;
+    private final Semaphore events = new Semaphore(0);
+    private final BackgroundLoops loops = new BackgroundLoops();
+
+    private volatile LedgerState state;
+    private boolean isStarted;
+
+    /** The first log time that this process has seen under a policy. */
+    private volatile long firstSeenMillis;
+
+    private String lastProblem = "";
+
+    /** Attaches the coded ranges to {@code log}. Close the service before it. */
+    public CustodyService(
+            LogStore log,
+            RangeStore store,
+            CustodyHost host,
+            boolean keepsFullCopies,
+            long scrubBytesPerSecond,
+            LedgerState checkpointed) {
+        this.store = store;
+        state = checkpointed;
+        gatherer = new PeerGatherer(host);
+        server = new CustodyServer(store, host);
+        voter = new CustodyVoter(host, store.getMember());
+        PeerSource peers = new PeerSource(store, gatherer);
+        custodian = new Custodian(log, store, peers, voter, keepsFullCopies);
+        scrubber = new RangeScrubber(store, scrubBytesPerSecond);
+        log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)));
+        startIfNeeded();
+    }
+
+    /** Does not block. One thread at a time calls it. */
+    public void onCheckpoint(LedgerState checkpointed) {
+        boolean hasNewRange = checkpointed.getRanges().coded().getCount()
+                != state.getRanges().coded().getCount();
+        state = checkpointed;
+        if (hasNewRange) {
+            events.release();
+        }
+        startIfNeeded();
+    }
+
+    /** Returns whether a message is short or may answer a request; throws {@link FormatException} if it is too long. */
+    public boolean admitMessage(int member, int tag, int length) {
+        CustodyMessage.CODEC.checkType(tag, length);
+        // Cells that a hedged request has made redundant are not their sender's fault.
+        return length <= Cells.MAX_LENGTH || gatherer.isWaitingFor(member);
+    }
+
+    /** Does not block; throws {@link FormatException} for a malformed message. */
+    public void onMessage(int member, Bytes encoded) {
+        switch (CustodyMessage.CODEC.decode(encoded)) {
+            case CustodyMessage.Request request -> server.addRequest(member, request);
+            case CustodyMessage.Response response -> gatherer.onResponse(member, response);
+            case CustodyMessage.Vote vote -> {
+                voter.addVote(member, vote);
+                if (events.availablePermits() == 0) {
+                    events.release();
+                }
+            }
+        }
+    }
+
+    /** Returns the number of certified ranges of which this node has no intact fragment, as far as it knows. */
+    public long countMissingFragments() {
+        return Math.max(0, state.getRanges().coded().getCount() - store.getHeldCount())
+                + store.getSuspects().size();
+    }
+
+    /** Returns by how much log time the newest held range is older than the two full-copy periods that it may be, or 0. */
+    public long getDelayMillis() {
+        LedgerState current = state;
+        HistoryPolicy policy = HistoryPolicy.find(current.getConfigurations().getNewest());
+        RangeDescriptor last = store.getLastHeld();
+        long heldMillis = last == null || last.timeMillis() == 0 ? firstSeenMillis : last.timeMillis();
+        return policy == null
+                ? 0
+                : Math.max(0, current.getHeader().summary().timeMillis() - heldMillis - 2 * policy.fullCopyMillis());
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+
+    private void startIfNeeded() {
+        if (!isStarted
+                && (HistoryPolicy.find(state.getConfigurations().getNewest()) != null
+                        || state.getRanges().coded().getCount() > 0)) {
+            isStarted = true;
+            loops.start("custody", this::runCustodian);
+            loops.start("custody-server", server::serveNextRequest);
+            loops.start("custody-scrubber", scrubber::scrubNextRange);
+        }
+        if (isStarted && firstSeenMillis == 0) {
+            firstSeenMillis = state.getHeader().summary().timeMillis();
+        }
+    }
+
+    private void runCustodian() throws IOException, InterruptedException {
+        try {
+            if (custodian.runStep(state)) {
+                return;
+            }
+            lastProblem = "";
+        } catch (HistoryUnavailableException | VerificationException | FormatException e) {
+            String problem = String.valueOf(e.getMessage());
+            if (!problem.equals(lastProblem) && !Thread.currentThread().isInterrupted()) {
+                LOG.warn("Coded history has to wait: {}", problem);
+            }
+            lastProblem = problem;
+            Thread.sleep(POLL_INTERVAL);
+        }
+        Thread.sleep(MIN_PAUSE);
+        var _ = events.tryAcquire(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        events.drainPermits();
+    }
+}

@@ -1,0 +1,132 @@
+package org.balvane.auditlog.custody;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.ledger.Validation;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.storage.Pacer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes this node's file of a range, from its own copy of the log or from other members' fragments. Not thread-safe. */
+final class RangeCoder {
+    /** Over twice the peak rate of a shard. */
+    private static final int BYTES_PER_SECOND = 32 << 20;
+
+    private final LogHistory history;
+    private final RangeStore store;
+    private final PeerSource peers;
+    private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
+
+    /** The state after the last range that was coded from the log. */
+    private @Nullable LedgerState replayed;
+
+    RangeCoder(LogHistory history, RangeStore store, PeerSource peers) {
+        this.history = history;
+        this.store = store;
+        this.peers = peers;
+    }
+
+    /** Replays and codes this node's blocks into the temporary file, which is then synced and read back. */
+    Custody codeOwnCopy(RangeWriter.Target target, long firstHeight, long lastHeight, LedgerState newest)
+            throws IOException, VerificationException, InterruptedException {
+        LedgerState state = replayUpTo(firstHeight - 1, newest);
+        List<CertifiedRange> runs = new ArrayList<>();
+        for (long height = firstHeight;
+                height <= lastHeight;
+                height = runs.getLast().last().header().height() + 1) {
+            runs.add(history.readHeaders(
+                    height, (int) Math.min(LogHistory.TARGET_RANGE_BLOCK_COUNT, lastHeight - height + 1)));
+        }
+        try (RangeWriter writer = createWriter(target, RangeStart.of(state))) {
+            for (long height = firstHeight; height <= lastHeight; height++) {
+                Block block = readOwnBlock(height);
+                writer.appendBlock(block);
+                state = state.apply(block, Validation.TRUSTED);
+            }
+            Custody custody = readBack(writer.finish(runs));
+            replayed = state;
+            return custody;
+        }
+    }
+
+    /** Writes the temporary file for the certified {@code custody}. */
+    void restoreFragment(Custody custody, LedgerState newest)
+            throws IOException, VerificationException, InterruptedException {
+        RangeDescriptor range = custody.range();
+        RangeWriter.Target target =
+                new RangeWriter.Target(range.number(), custody.epoch(), custody.code(), store.getMember());
+        Custody restored;
+        try {
+            restored = codeOwnCopy(target, range.firstHeight(), range.lastHeight(), newest);
+        } catch (HistoryUnavailableException | VerificationException _) {
+            restored = codeFragments(target, custody, newest);
+        }
+        if (!restored.equals(custody)) {
+            throw new VerificationException("coding " + range + " gives " + restored + "; expected " + custody);
+        }
+    }
+
+    private Custody codeFragments(RangeWriter.Target target, Custody custody, LedgerState newest)
+            throws IOException, VerificationException, InterruptedException {
+        // A cache of its own keeps a repair from evicting what clients read.
+        ContentReader content = new ContentReader(peers);
+        RangeHeaders headers = peers.fetchHeaders(custody.range(), newest);
+        RangeStart start = content.readStart(custody);
+        RangeBlocks blocks = new RangeBlocks(custody, headers, start);
+        try (RangeWriter writer = createWriter(target, start)) {
+            for (long height = custody.range().firstHeight();
+                    height <= custody.range().lastHeight();
+                    height++) {
+                writer.appendBlock(pace(blocks.readBlock(custody, height, content)));
+            }
+            return readBack(writer.finish(headers.runs()));
+        }
+    }
+
+    private LedgerState replayUpTo(long height, LedgerState newest) throws VerificationException, InterruptedException {
+        LedgerState state = replayed;
+        if (state == null || state.getHeader().height() != height) {
+            int shard = newest.getHeader().origin().shard();
+            Snapshot snapshot = history.readSegmentStart(height + 1).orElse(null);
+            state = snapshot == null
+                    ? LedgerState.createGenesis(newest.getConfigurations(), shard)
+                    : LedgerState.restore(newest.getConfigurations(), shard, snapshot);
+        }
+        while (state.getHeader().height() < height) {
+            state = state.apply(readOwnBlock(state.getHeader().height() + 1), Validation.TRUSTED);
+        }
+        return state;
+    }
+
+    private RangeWriter createWriter(RangeWriter.Target target, RangeStart start) throws IOException {
+        AtomicFiles.createDirectories(store.getLayout().directory());
+        return new RangeWriter(store.getLayout().getTemporaryFile(), target, start);
+    }
+
+    private Custody readBack(Custody written) throws IOException, InterruptedException {
+        if (!RangeFile.readBack(store.getLayout().getTemporaryFile(), pacer::pace)
+                .isFragmentOf(written, store.getMember())) {
+            throw new IOException("the fragment of " + written.range() + " reads back as another");
+        }
+        return written;
+    }
+
+    private Block readOwnBlock(long height) throws InterruptedException {
+        return pace(history.readBlock(height));
+    }
+
+    private Block pace(Block block) throws InterruptedException {
+        pacer.pace(RangeBlocks.getCodedLength(block.header()));
+        return block;
+    }
+}

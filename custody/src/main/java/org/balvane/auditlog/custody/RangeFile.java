@@ -1,0 +1,158 @@
+package org.balvane.auditlog.custody;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.KeyIndex;
+import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.RangeProof;
+import org.balvane.auditlog.storage.HistoryMaintenance;
+import org.balvane.auditlog.storage.PageCache;
+import org.balvane.auditlog.storage.ReadableFile;
+
+/**
+ * What one member keeps of a coded range: its fragment, the key index, the {@link RangeHeaders}, a {@link RangeSummary} and a footer.
+ * Every read verifies a hash, and throws {@link FormatException} if the file is damaged. Immutable.
+ */
+record RangeFile(Path path, RangeSummary summary) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** The format version, and the summary's length and hash. */
+    private static final int FOOTER_BYTES = 1 + Integer.BYTES + Hash.LENGTH;
+
+    private static final int MAX_SUMMARY_BYTES = 16 << 20;
+
+    static RangeFile open(Path path) throws IOException {
+        try (ReadableFile input = ReadableFile.open(path)) {
+            int footerOffset = FormatException.checkRange(
+                            "the range file's length", input.getSize(), FOOTER_BYTES, Integer.MAX_VALUE)
+                    - FOOTER_BYTES;
+            Decoder footer = new Decoder(input.read(footerOffset, FOOTER_BYTES));
+            FormatException.checkRange("the range file's version", footer.readU8(), FORMAT_VERSION, FORMAT_VERSION);
+            int length = FormatException.checkRange(
+                    "the summary's length", footer.readU32(), 0, Math.min(footerOffset, MAX_SUMMARY_BYTES));
+            Bytes summary = checkHash("summary", input.read(footerOffset - length, length), footer.readHash());
+            return new RangeFile(path, Decoder.decode(summary, RangeSummary::readFrom));
+        }
+    }
+
+    /** Returns what follows the headers. */
+    static Bytes encodeTail(RangeSummary summary) {
+        Bytes encoded = summary.encode();
+        return new Encoder()
+                .writeRaw(encoded)
+                .writeU8(FORMAT_VERSION)
+                .writeU32(encoded.length())
+                .write(Hash.compute(encoded))
+                .toBytes();
+    }
+
+    Custody getCustody() {
+        return summary.custody();
+    }
+
+    boolean isFragmentOf(Custody custody, int member) {
+        return getCustody().equals(custody) && summary.fragmentIndex() == custody.getFragmentIndex(member);
+    }
+
+    Cells readCells(StripeRun run) throws IOException {
+        return readCells(run, buildCellTree());
+    }
+
+    Bytes readEncodedHeaders() throws IOException {
+        int length =
+                FormatException.checkRange("the headers' length", summary.headersLength(), 0, RangeHeaders.MAX_LENGTH);
+        return checkHash(
+                "headers", read(getCustody().getFragmentLength() + getPostingsLength(), length), summary.headersHash());
+    }
+
+    RangeHeaders readHeaders() throws IOException {
+        return Decoder.decode(readEncodedHeaders(), RangeHeaders::readFrom);
+    }
+
+    long[] findKeyCandidates(Bytes key) throws IOException {
+        RangeDescriptor range = getCustody().range();
+        if (range.getEntryCount() == 0) {
+            return new long[0];
+        }
+        try {
+            return summary.keys()
+                    .prove(
+                            key,
+                            range.getEntryCount(),
+                            (offset, length) -> read(getCustody().getFragmentLength() + offset, length))
+                    .verify(range, key);
+        } catch (VerificationException e) {
+            throw new FormatException("the key index is altered: " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads the whole file from its device, and checks it against its statement. Returns the checked file. */
+    static RangeFile readBack(Path path, HistoryMaintenance.Throttle throttle)
+            throws IOException, InterruptedException {
+        PageCache.dropPages(path);
+        RangeFile file = open(path);
+        Custody custody = file.getCustody();
+        MemoryTree tree = file.buildCellTree();
+        for (int offset = 0; offset < custody.contentLength(); ) {
+            StripeRun run = StripeRun.findAt(custody, offset);
+            throttle.acquire(file.readCells(run, tree).data().length());
+            offset += run.getContentLength();
+        }
+        KeyIndex keys = KeyIndex.build(file.read(custody.getFragmentLength(), file.getPostingsLength()));
+        if (!keys.equals(file.summary.keys())
+                || !keys.computeRoot().equals(custody.range().keyRoot())) {
+            throw new FormatException("the key index does not match its certified root");
+        }
+        throttle.acquire(file.getPostingsLength() + file.readEncodedHeaders().length());
+        return file;
+    }
+
+    private Cells readCells(StripeRun run, MemoryTree tree) throws IOException {
+        Cells cells = new Cells(
+                read(run.getFragmentOffset(), run.getFragmentLength()),
+                RangeProof.build(
+                        tree,
+                        run.firstStripe(),
+                        run.firstStripe() + run.stripeCount(),
+                        summary.cellHashes().size()),
+                tree.computeRoot(),
+                summary.fragmentProof());
+        try {
+            cells.verify(run, summary.fragmentIndex());
+            return cells;
+        } catch (VerificationException e) {
+            throw new FormatException("the fragment is altered after offset " + run.getFragmentOffset(), e);
+        }
+    }
+
+    private MemoryTree buildCellTree() {
+        int stripeCount = getCustody().getStripeCount();
+        FormatException.checkRange("cell count", summary.cellHashes().size(), stripeCount, stripeCount);
+        return new MemoryTree(summary.cellHashes());
+    }
+
+    private int getPostingsLength() {
+        return getCustody().range().getEntryCount() * Long.BYTES;
+    }
+
+    private Bytes read(int offset, int length) throws IOException {
+        try (ReadableFile input = ReadableFile.open(path)) {
+            return input.read(offset, length);
+        }
+    }
+
+    private static Bytes checkHash(String name, Bytes content, Hash expected) {
+        if (!Hash.compute(content).equals(expected)) {
+            throw new FormatException("the hash of the " + name + " is wrong");
+        }
+        return content;
+    }
+}

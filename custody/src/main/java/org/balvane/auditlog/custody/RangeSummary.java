@@ -1,0 +1,105 @@
+package org.balvane.auditlog.custody;
+
+import java.util.List;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.KeyIndex;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
+
+/**
+ * The tables at the end of a range file. All follow from the content, so they need no certificate.
+ *
+ * @param fragmentProof leads from the root over {@code cellHashes} to the certified fragment root
+ * @param nodes the roots of the log's subtrees from {@link #MIN_NODE_LEVEL} up that end in the range, in post-order
+ * @param producers in ascending order
+ */
+record RangeSummary(
+        Custody custody,
+        int fragmentIndex,
+        List<Hash> cellHashes,
+        List<Hash> fragmentProof,
+        int headersLength,
+        Hash headersHash,
+        int firstBlockOffset,
+        MerkleFrontier startFrontier,
+        List<Hash> nodes,
+        KeyIndex keys,
+        List<ProducerRow> producers)
+        implements Encodable {
+    /** Lower subtrees are computed from the coded leaf hashes, which saves each node 36 bytes per entry. */
+    static final int MIN_NODE_LEVEL = 8;
+
+    /** The length of a row of the bundle table, at the end of the content. */
+    static final int BUNDLE_ROW_BYTES = 16;
+
+    /** A producer's sequence numbers in the range, and its rows in the bundle table. */
+    record ProducerRow(ProducerId producer, long firstSequence, long endSequence, int firstBundleRow, int bundleCount)
+            implements Encodable {
+        static ProducerRow readFrom(Decoder decoder) {
+            return new ProducerRow(
+                    ProducerId.readFrom(decoder),
+                    decoder.readU64(),
+                    decoder.readU64(),
+                    decoder.readU32(),
+                    decoder.readU32());
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(producer)
+                    .writeI64(firstSequence)
+                    .writeI64(endSequence)
+                    .writeU32(firstBundleRow)
+                    .writeU32(bundleCount);
+        }
+    }
+
+    static RangeSummary readFrom(Decoder decoder) {
+        return new RangeSummary(
+                Custody.readFrom(decoder),
+                decoder.readU8(),
+                readHashes(decoder),
+                readHashes(decoder),
+                decoder.readU32(),
+                decoder.readHash(),
+                decoder.readU32(),
+                MerkleFrontier.readFrom(decoder),
+                readHashes(decoder),
+                KeyIndex.readFrom(decoder),
+                decoder.readList("producer", KeyIndex.MAX_ENTRY_COUNT, ProducerRow::readFrom));
+    }
+
+    int getBundleTableOffset() {
+        int rowCount = producers.isEmpty()
+                ? 0
+                : producers.getLast().firstBundleRow() + producers.getLast().bundleCount();
+        return custody.contentLength() - rowCount * BUNDLE_ROW_BYTES;
+    }
+
+    int getLeafHashesOffset() {
+        return getBundleTableOffset() - custody.range().getEntryCount() * Hash.LENGTH;
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(custody)
+                .writeU8(fragmentIndex)
+                .writeList(cellHashes)
+                .writeList(fragmentProof)
+                .writeU32(headersLength)
+                .write(headersHash)
+                .writeU32(firstBlockOffset)
+                .write(startFrontier)
+                .writeList(nodes)
+                .write(keys)
+                .writeList(producers);
+    }
+
+    private static List<Hash> readHashes(Decoder decoder) {
+        return decoder.readList("hash", 1 << 20, Decoder::readHash);
+    }
+}

@@ -1,0 +1,212 @@
+package org.balvane.auditlog.custody;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.ledger.Validation;
+import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentReader;
+import org.balvane.auditlog.storage.SegmentWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the fragments in several members' data directories back into ordinary segments, without a cluster. The directories may be
+ * damaged or forged. It stops at the first range that has too few intact fragments.
+ */
+public final class SegmentRebuilder {
+    private final List<CodedDirectory> directories;
+    private final Path output;
+    private final Origin origin;
+
+    /** The unverified checkpoints at which the directories' oldest segments start, so that the rebuilt ones can reach them. */
+    private final Map<BlockHeader, List<CertifiedHeader>> joiningCheckpoints = new HashMap<>();
+
+    private ConfigurationChain chain;
+    private LedgerState state;
+    private @Nullable Snapshot segmentStart;
+    private @Nullable SegmentWriter segment;
+
+    private SegmentRebuilder(ConfigurationChain chain, int shard, List<CodedDirectory> directories, Path output) {
+        this.chain = chain;
+        this.directories = directories;
+        this.output = output;
+        origin = chain.getOrigin(shard);
+        state = LedgerState.createGenesis(chain, shard);
+    }
+
+    /** Writes segments below {@code output}, in the layout of an archive. Returns why a shard's later ranges could not be rebuilt. */
+    public static List<String> rebuildSegments(ConfigurationChain chain, List<Path> dataDirectories, Path output)
+            throws IOException {
+        SortedMap<Integer, List<CodedDirectory>> directoriesByShard = new TreeMap<>();
+        for (Path path : dataDirectories) {
+            CodedDirectory directory = new CodedDirectory(path);
+            int shard = directory.exists() ? directory.findShard(chain) : -1;
+            if (shard >= 0) {
+                directoriesByShard
+                        .computeIfAbsent(shard, _ -> new ArrayList<>())
+                        .add(directory);
+            }
+        }
+        List<String> problems = new ArrayList<>();
+        for (Map.Entry<Integer, List<CodedDirectory>> shard : directoriesByShard.entrySet()) {
+            try {
+                new SegmentRebuilder(chain, shard.getKey(), shard.getValue(), output).rebuildShard();
+            } catch (HistoryUnavailableException | VerificationException | FormatException e) {
+                problems.add("shard " + shard.getKey() + ": " + e.getMessage());
+            }
+        }
+        return problems;
+    }
+
+    private void rebuildShard() throws IOException, VerificationException {
+        directories.forEach(this::readSegmentStarts);
+        try {
+            for (long number = 0; ; number++) {
+                List<RangeFile> files = selectFiles(number);
+                if (isUncertified(files)) {
+                    return;
+                }
+                rebuildRange(files);
+            }
+        } finally {
+            if (segment != null) {
+                segment.close();
+            }
+        }
+    }
+
+    /** Members write their pending files at different times, so too few of those are no loss. */
+    private static boolean isUncertified(List<RangeFile> files) {
+        return files.stream()
+                .allMatch(file -> CodedLayout.isPending(file.path())
+                        && files.size() < file.getCustody().code().dataCount());
+    }
+
+    private void readSegmentStarts(CodedDirectory directory) {
+        try {
+            chain = chain.extendAll(
+                    DataDirectory.open(directory.dataDirectory()).readSuccessors());
+            for (SegmentFile file : SegmentFiles.list(directory.dataDirectory()).stream()
+                    .limit(1)
+                    .toList()) {
+                try (SegmentReader reader = SegmentReader.open(file)) {
+                    Snapshot start = reader.getStart();
+                    if (start != null) {
+                        joiningCheckpoints
+                                .computeIfAbsent(start.header(), _ -> new ArrayList<>())
+                                .add(start.certified());
+                    }
+                }
+            }
+        } catch (IOException | FormatException | VerificationException _) {
+            // The verification of that directory's segments reports it.
+        }
+    }
+
+    /** Returns the files with the most common statement. Enough fragments to rebuild a range outnumber the liars. */
+    private List<RangeFile> selectFiles(long number) {
+        Map<Custody, List<RangeFile>> filesByStatement = new LinkedHashMap<>();
+        for (CodedDirectory directory : directories) {
+            RangeFile file = directory.findRangeFile(number);
+            if (file != null) {
+                filesByStatement
+                        .computeIfAbsent(file.getCustody(), _ -> new ArrayList<>())
+                        .add(file);
+            }
+        }
+        return filesByStatement.values().stream()
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+    }
+
+    private void rebuildRange(List<RangeFile> files) throws IOException, VerificationException {
+        Custody custody = files.getFirst().getCustody();
+        ContentReader content = new ContentReader((run, decoder) -> collectCells(files, run, decoder));
+        RangeStart start = content.readStart(custody);
+        if (!start.equals(RangeStart.of(state))) {
+            throw new VerificationException(custody.range() + " does not start with the state of the log");
+        }
+        RangeHeaders headers = selectHeaders(files);
+        RangeBlocks blocks = new RangeBlocks(custody, headers, start);
+        for (long height = custody.range().firstHeight();
+                height <= custody.range().lastHeight();
+                height++) {
+            Block block = blocks.readBlock(custody, height, content);
+            if (!block.isPayloadIntact()) {
+                throw new VerificationException("the coded payload at height " + height + " does not match its header");
+            }
+            state = state.apply(block, Validation.TRUSTED);
+            CertifiedHeader next = headers.findRun(height).last();
+            appendBlock(block, next.header().height() == height ? next : findJoiningCheckpoint(block.header()));
+        }
+    }
+
+    private void appendBlock(Block block, @Nullable CertifiedHeader checkpoint) throws IOException {
+        if (segment == null) {
+            segment = new SegmentWriter(output, origin, segmentStart);
+        }
+        segment.appendBlock(block);
+        if (checkpoint != null && segment.appendCheckpoint(checkpoint)) {
+            segment.close();
+            segment = null;
+            segmentStart = state.toSnapshot(checkpoint.signatures());
+        }
+    }
+
+    private @Nullable CertifiedHeader findJoiningCheckpoint(BlockHeader header) {
+        for (CertifiedHeader checkpoint : joiningCheckpoints.getOrDefault(header, List.of())) {
+            try {
+                checkpoint.verify(chain.findCommittee(origin, header.epoch()));
+                return checkpoint;
+            } catch (VerificationException _) {
+                // Another directory may have a valid one.
+            }
+        }
+        return null;
+    }
+
+    private RangeHeaders selectHeaders(List<RangeFile> files) throws VerificationException {
+        String problem = "";
+        for (RangeFile file : files) {
+            try {
+                return CodedDirectory.verifyHeaders(file, state.getHeader(), chain);
+            } catch (IOException | FormatException | VerificationException e) {
+                problem = file.path() + ": " + e.getMessage();
+            }
+        }
+        throw new VerificationException("no directory has valid headers; " + problem);
+    }
+
+    private static void collectCells(List<RangeFile> files, StripeRun run, StripeDecoder decoder) {
+        for (Iterator<RangeFile> remaining = files.iterator();
+                remaining.hasNext() && decoder.countMissingFragments() > 0; ) {
+            RangeFile file = remaining.next();
+            try {
+                decoder.addCells(file.summary().fragmentIndex(), file.readCells(run));
+            } catch (IOException | FormatException | VerificationException _) {
+                // CodedDirectory.verifyHeaders names the file.
+            }
+        }
+    }
+}

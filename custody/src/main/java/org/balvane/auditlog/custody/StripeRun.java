@@ -1,0 +1,40 @@
+package org.balvane.auditlog.custody;
+
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.history.CodeParameters;
+import org.balvane.auditlog.format.history.Custody;
+
+/** Consecutive stripes of a coded range: the unit in which its content is fetched, decoded and cached. */
+record StripeRun(Custody custody, int firstStripe, int stripeCount) {
+    static final int MAX_STRIPE_COUNT = 16;
+    private static final int TARGET_CONTENT_BYTES = 1 << 20;
+
+    StripeRun {
+        FormatException.checkRange("stripe count", stripeCount, 1, MAX_STRIPE_COUNT);
+        FormatException.checkRange("first stripe", firstStripe, 0, custody.getStripeCount() - stripeCount);
+    }
+
+    /** Returns the run that holds the content byte at {@code offset}, in a fixed partition of the stripes. */
+    static StripeRun findAt(Custody custody, int offset) {
+        int stripeBytes = custody.code().getStripeBytes();
+        int count = Math.clamp(TARGET_CONTENT_BYTES / stripeBytes, 1, MAX_STRIPE_COUNT);
+        int first = offset / stripeBytes / count * count;
+        return new StripeRun(custody, first, Math.min(count, custody.getStripeCount() - first));
+    }
+
+    int getContentOffset() {
+        return firstStripe * custody.code().getStripeBytes();
+    }
+
+    int getContentLength() {
+        return Math.min(stripeCount * custody.code().getStripeBytes(), custody.contentLength() - getContentOffset());
+    }
+
+    int getFragmentOffset() {
+        return firstStripe * CodeParameters.CELL_BYTES;
+    }
+
+    int getFragmentLength() {
+        return Math.ceilDiv(getContentLength(), custody.code().dataCount());
+    }
+}

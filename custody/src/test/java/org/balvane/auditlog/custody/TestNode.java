@@ -1,0 +1,144 @@
+package org.balvane.auditlog.custody;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.StoreListener;
+import org.jspecify.annotations.Nullable;
+
+/** One member's store and custodian, without threads. A restart is a new instance on the same directory. */
+final class TestNode implements CustodyHost, Closeable {
+    final int member;
+    final Path directory;
+    final LogStore log;
+    final RangeStore store;
+    final RangeCoder coder;
+    final List<String> damageReports = new ArrayList<>();
+
+    /** Changes the body of each response; null withholds it. */
+    Function<Bytes, @Nullable Bytes> lie = body -> body;
+
+    private final TestShard shard;
+    private final PeerGatherer gatherer = new PeerGatherer(this);
+    private final CustodyServer server;
+    private final CustodyVoter voter;
+    private final Custodian custodian;
+
+    TestNode(TestShard shard, int member, Path directory, boolean keepsFullCopies) throws IOException {
+        this.shard = shard;
+        this.member = member;
+        this.directory = directory;
+        store = new RangeStore(directory, member, damageReports::add);
+        log = LogStore.open(directory, shard.chain.getOrigin(), member, shard.segmentBytes, new StoreListener() {
+            @Override
+            public void onFailure(IOException cause) {
+                throw new UncheckedIOException(cause);
+            }
+
+            @Override
+            public void onDamage(String description) {
+                damageReports.add(description);
+            }
+        });
+        server = new CustodyServer(store, this);
+        voter = new CustodyVoter(this, member);
+        PeerSource peers = new PeerSource(store, gatherer);
+        coder = new RangeCoder(log.getHistory(), store, peers);
+        custodian = new Custodian(log, store, peers, voter, keepsFullCopies);
+        log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)));
+    }
+
+    boolean runStep() throws Exception {
+        return custodian.runStep(shard.chain.getState());
+    }
+
+    /** Stores the blocks that this node lacks. Members store checkpoints at different heights, and all store the newest. */
+    void storeBlocks() {
+        TestChain chain = shard.chain;
+        List<Long> checkpointHeights = new ArrayList<>();
+        CompletableFuture<Boolean> written = CompletableFuture.completedFuture(true);
+        for (long height = log.getHistory().getHeight() + 1; height <= chain.getHeight(); height++) {
+            CompletableFuture<Boolean> durable = new CompletableFuture<>();
+            log.writeBlock(chain.getBlock(height), () -> durable.complete(true));
+            written = durable;
+            if ((height + member) % 3 == 0
+                    || height == chain.getHeight()
+                    || chain.getBlock(height).header().handover() == Handover.CONFIGURATION) {
+                checkpointHeights.add(height);
+            }
+        }
+        written.orTimeout(60, TimeUnit.SECONDS).join();
+        for (long height : checkpointHeights) {
+            Snapshot snapshot = shard.getSnapshot(height);
+            log.commit(snapshot.certified(), () -> snapshot);
+        }
+    }
+
+    /** Waits for the queued writes and seals. */
+    void awaitWrites() {
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        log.writeBlock(shard.chain.getBlock(1), () -> durable.complete(true));
+        durable.orTimeout(60, TimeUnit.SECONDS).join();
+    }
+
+    @Override
+    public MemberSet getConnectedPeers() {
+        return shard.getRunningMembers().without(member);
+    }
+
+    @Override
+    public void send(MemberSet recipients, Bytes encoded) {
+        for (int recipient : recipients) {
+            TestNode peer = shard.getNode(recipient);
+            switch (CustodyMessage.CODEC.decode(encoded)) {
+                case CustodyMessage.Vote vote -> peer.voter.addVote(member, vote);
+                case CustodyMessage.Request request -> peer.serve(member, request);
+                case CustodyMessage.Response(long id, Bytes body) -> {
+                    Bytes sent = lie.apply(body);
+                    if (sent != null) {
+                        peer.gatherer.onResponse(member, new CustodyMessage.Response(id, sent));
+                    }
+                }
+            }
+        }
+    }
+
+    @Override
+    public void submitRecord(ControlRecord record) {
+        shard.submittedRecords.add(record);
+    }
+
+    @Override
+    public Signer findSigner(PublicKey key) {
+        return shard.cluster.signingKeys.get(member);
+    }
+
+    @Override
+    public void close() throws IOException {
+        log.close();
+    }
+
+    private void serve(int peer, CustodyMessage.Request request) {
+        server.addRequest(peer, request);
+        try {
+            server.serveNextRequest();
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

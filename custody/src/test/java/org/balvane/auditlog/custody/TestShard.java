@@ -1,0 +1,147 @@
+package org.balvane.auditlog.custody;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.format.history.RangeSeries;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.ledger.TestReports;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.TemporaryDirectory;
+
+/** The nodes of one shard in one thread, over a {@link TestChain} in place of consensus. */
+final class TestShard implements Closeable {
+    final TestCluster cluster;
+    final TestChain chain;
+    final List<ControlRecord> submittedRecords = new ArrayList<>();
+
+    long segmentBytes = 4L * LogStore.MIN_SEGMENT_BYTES;
+
+    private final Path directory;
+    private final NavigableMap<Integer, TestNode> nodes = new TreeMap<>();
+    private final Map<Long, Snapshot> snapshots = new HashMap<>();
+
+    TestShard(Path directory, int memberCount) {
+        this.directory = directory;
+        cluster = new TestCluster(memberCount, 1);
+        chain = new TestChain(cluster, 0);
+    }
+
+    void startNodes() throws IOException {
+        for (int member = 0; member < cluster.signingKeys.size(); member++) {
+            startNode(member, false);
+        }
+    }
+
+    /** Starts or restarts a node. */
+    TestNode startNode(int member, boolean keepsFullCopies) throws IOException {
+        stopNode(member);
+        nodes.put(member, new TestNode(this, member, getDirectory(member), keepsFullCopies));
+        return getNode(member);
+    }
+
+    void stopNode(int member) throws IOException {
+        TestNode node = nodes.remove(member);
+        if (node != null) {
+            node.close();
+        }
+    }
+
+    /** Restarts a node on an empty disk, from the newest snapshot. */
+    TestNode wipeNode(int member) throws IOException {
+        stopNode(member);
+        new TemporaryDirectory(getDirectory(member)).close();
+        TestNode node = startNode(member, false);
+        node.log.installSnapshot(getSnapshot(chain.getHeight()), () -> {});
+        node.awaitWrites();
+        return node;
+    }
+
+    Path getDirectory(int member) {
+        return directory.resolve("member-" + member);
+    }
+
+    TestNode getNode(int member) {
+        return Objects.requireNonNull(nodes.get(member));
+    }
+
+    MemberSet getRunningMembers() {
+        return MemberSet.select(cluster.signingKeys.size(), nodes::containsKey);
+    }
+
+    Snapshot getSnapshot(long height) {
+        return snapshots.computeIfAbsent(height, chain::createSnapshot);
+    }
+
+    RangeSeries getCoded() {
+        return chain.getState().getRanges().coded();
+    }
+
+    void setPolicy(int rangeBytes) {
+        chain.appendRecords(List.of(chain.signSettings(new HistoryPolicy(4000, rangeBytes).toSettings())));
+    }
+
+    /** Appends blocks of three producers, of which the last appears rarely, and advances the log time now and then. */
+    void appendBlocks(int blockCount) {
+        for (int block = 0; block < blockCount; block++) {
+            int producer = block % 11 == 0 ? 2 : block % 2;
+            chain.appendEntries(new ProducerId(producer, 0, 0), chain.createEntries(1 + block * 7 % 40, 300));
+            if (block % 15 == 14) {
+                appendWindows(1);
+            }
+        }
+    }
+
+    void appendWindows(int windowCount) {
+        new TestReports(cluster, chain).appendWindows(windowCount, MemberSet.EMPTY);
+    }
+
+    /** Runs every node until it waits, and logs the first admissible record. Returns whether there was one. */
+    boolean runRound() throws Exception {
+        for (int pass = 0; pass < 2; pass++) {
+            for (TestNode node : nodes.values()) {
+                node.storeBlocks();
+                node.awaitWrites();
+                while (node.runStep()) {}
+            }
+        }
+        return logSubmittedRecord();
+    }
+
+    boolean logSubmittedRecord() {
+        Optional<ControlRecord> record =
+                submittedRecords.stream().filter(chain.getState()::isAdmissible).findFirst();
+        submittedRecords.clear();
+        record.ifPresent(admissible -> chain.appendRecords(List.of(admissible)));
+        return record.isPresent();
+    }
+
+    /** Lets the policy's period pass, and certifies all that the running nodes can. */
+    void certifyAll() throws Exception {
+        for (int repetition = 0; repetition < 2; repetition++) {
+            appendWindows(4);
+            while (runRound()) {}
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int member : getRunningMembers()) {
+            stopNode(member);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package org.balvane.auditlog.storage;
+
+/** The prefix of the log that is erasure-coded over the members. Its segments may be absent. Thread-safe. */
+public interface CodedHistory {
+    CodedHistory NONE = new CodedHistory() {
+        @Override
+        public long getCertifiedHeight() {
+            return 0;
+        }
+
+        @Override
+        public long getHeldHeight() {
+            return 0;
+        }
+
+        @Override
+        public <T> T query(long height, HistorySection.Query<T> query) {
+            throw new IllegalArgumentException("height is " + height + "; no height is coded");
+        }
+    };
+
+    /** Returns the height up to which custody certificates are known. Does not block. */
+    long getCertifiedHeight();
+
+    /** Returns the height up to which this node has its fragment of every range. Does not block. */
+    long getHeldHeight();
+
+    /** Runs {@code query} on the range that holds {@code height}. It may wait for peers, and throws {@link HistoryUnavailableException}. */
+    <T> T query(long height, HistorySection.Query<T> query);
+}

@@ -1,0 +1,21 @@
+package org.balvane.auditlog.transport.api;
+
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+
+/**
+ * A node's unverified account of the coded history.
+ *
+ * @param codedSize the entries under a custody certificate
+ * @param missingFragmentCount the certified ranges of which the node has no intact fragment
+ */
+public record CustodyStatus(long codedSize, long missingFragmentCount) implements Response {
+    static CustodyStatus readFrom(Decoder decoder) {
+        return new CustodyStatus(decoder.readU64(), decoder.readU64());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeI64(codedSize).writeI64(missingFragmentCount);
+    }
+}
