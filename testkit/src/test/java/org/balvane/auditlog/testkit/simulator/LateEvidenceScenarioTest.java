@@ -434,8 +434,9 @@ class LateEvidenceScenarioTest {
         proposals.forEach(header -> sendHeader(witness, header));
         assertThat(scenario.getStanding(liar).banned()).isFalse();
 
-        for (Flood flood : Flood.values()) {
-            witnesses.forEach(member -> sendFlood(member, flood, root, flood.ordinal() * FLOOD_HEADER_COUNT));
+        for (int member : witnesses) {
+            sendFlood(member, Flood.FUTURE_TERMS, root, 0);
+            sendFlood(member, Flood.FUTURE_HEIGHTS, root, 0);
         }
         sendHeader(secondWitness, forkHeader(proposals.getLast(), 0));
 
