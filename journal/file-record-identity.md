@@ -39,8 +39,11 @@ MySQL was no question of identity: in an array, the comma is a separator like th
 | `compress` without `delaycompress` | 0 | 18 to 50, with gap entries: the gateway reads no compressed file |
 | `copytruncate` with `dateext` | 0, but 400 and 403 where all lines were equal | 0, but 1 that an unlocked writer put between the copy and the truncation |
 
-A second run did not repeat the 400. The likely cause is a file that was refilled identically during the downtime, so that its copy still waited when the next rotation came 3 s later, and took that truncation for its own.
-It errs towards saving, and needs two rotations within 10 s.
+The likely cause of the 400 is a file that was refilled identically during the downtime, so that its copy still waited when the next rotation came 3 s later, and took that truncation for its own.
+`attributesATruncationToTheLongerOfTwoCopies` repeats that order of events, and a copy that is too short now yields to a longer one.
+
+200,000 records of 290 bytes took 8.2, 6.2 and 6.2 s to spool and 21.5, 17.8 and 19.4 s of processor time; 71dec37a took 10.8, 6.6 and 5.1 s, and 19.9, 18.8 and 14.6 s. The runs alternated, with cold
+JVMs on 4 shared cores of a machine with a load of about 60.
 
 Wrong guess: that size samples always see a truncation. `LogrotateIT` first refilled each file with the same lines a few milliseconds after `copytruncate` and `compress`, and lost them in one of two runs, with a
 `not_watching` gap entry. Nothing tells that from growth, so it is a documented limit, and the test waits for the gateway to see each truncation.

@@ -49,17 +49,14 @@ final class RecordInheritance {
     private boolean tryInheritByRotation(FileContent content, List<FollowedFile> files)
             throws IOException, InterruptedException {
         List<FollowedFile> originals = files.stream()
-                .filter(this::mayBeRotatedFrom)
+                .filter(other -> mayBeRotatedFrom(cursor, other.getCursor()))
                 .sorted(Comparator.comparingLong(other -> other.getCursor().timeMillis))
                 .toList();
         if (!originals.isEmpty() && content.readSize() != cursor.size && !hasTimedOut()) {
             return false;
         }
         for (FollowedFile other : originals) {
-            FileCursor original = other.getCursor();
-            if (original.state == FileCursor.State.REWRITTEN
-                    && original.timeMillis >= file.getCreatedMillis()
-                    && inheritFromTruncated(content, other)) {
+            if (precedesTruncation(file, other) && inheritFromTruncated(content, other, files)) {
                 return true;
             }
         }
@@ -72,11 +69,23 @@ final class RecordInheritance {
     }
 
     /** A copy has the name of its original with an insertion, and is younger. A renamed file is older than its successor. */
-    private boolean mayBeRotatedFrom(FollowedFile other) {
-        FileCursor original = other.getCursor();
-        return original.inode != cursor.inode
-                && original.birthNanos <= cursor.birthNanos
-                && SourceDirectory.isDerivedName(cursor.name, original.name);
+    private static boolean mayBeRotatedFrom(FileCursor copy, FileCursor original) {
+        return original.inode != copy.inode
+                && original.birthNanos <= copy.birthNanos
+                && SourceDirectory.isDerivedName(copy.name, original.name);
+    }
+
+    private static boolean precedesTruncation(FollowedFile copy, FollowedFile truncated) {
+        FileCursor original = truncated.getCursor();
+        return original.state == FileCursor.State.REWRITTEN && original.timeMillis >= copy.getCreatedMillis();
+    }
+
+    private boolean hasLongerCopy(FollowedFile truncated, List<FollowedFile> files) {
+        return files.stream()
+                .anyMatch(copy -> copy.getCursor().origin == Origin.UNDECIDED
+                        && copy.getCursor().size > cursor.size
+                        && mayBeRotatedFrom(copy.getCursor(), truncated.getCursor())
+                        && precedesTruncation(copy, truncated));
     }
 
     private boolean hasTimedOut() {
@@ -86,7 +95,7 @@ final class RecordInheritance {
                         .toNanos();
     }
 
-    private boolean inheritFromTruncated(FileContent content, FollowedFile truncated)
+    private boolean inheritFromTruncated(FileContent content, FollowedFile truncated, List<FollowedFile> files)
             throws IOException, InterruptedException {
         FileCursor original = truncated.getCursor();
         long end = original.getSavedEnd();
@@ -96,7 +105,9 @@ final class RecordInheritance {
         if (!original.hasSameSamples(content)) {
             // The copy lacks what was written between the copying and the truncation.
             RecordIndex.Repetition repetition = index.findRepetition(content);
-            if (repetition.prefix().end() == 0 || (repetition.prefix().end() < end && !repetition.isAtEnd())) {
+            if (repetition.prefix().end() == 0
+                    || (repetition.prefix().end() < end
+                            && (!repetition.isAtEnd() || hasLongerCopy(truncated, files)))) {
                 return false;
             }
             end = Math.min(end, repetition.prefix().end());

@@ -18,6 +18,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -319,6 +320,19 @@ class AmbiguousFilesIT {
         source.appendLines("a.log.1", records);
 
         gateway.expectSource(source, concatenateLists(records, records));
+    }
+
+    /** The first truncation is invisible, so its copy still waits at the second. */
+    @Test
+    void attributesATruncationToTheLongerOfTwoCopies() throws Exception {
+        FollowedSource source = saveFile("lines", Collections.nCopies(5, "equal"));
+        source.appendLines("a.log.2", Collections.nCopies(2, "equal"));
+        waitUntil("the copy is open", () -> gateway.listOpenFiles().contains(source.name() + "/a.log.2"));
+
+        Files.copy(source.getFile("a.log"), source.getFile("a.log.1"));
+        FollowedSource.truncateFile(source.getFile("a.log"), 0);
+
+        gateway.expectSource(source, Collections.nCopies(7, "equal"), "file_rewritten", "assumed_duplicate");
     }
 
     @Test
