@@ -34,6 +34,19 @@ A completed marker drops its sealing sessions, since they open the entries; so a
 
 The files keep the format of 71dec37a, so no conversion exists. Its pipe states are found by the stored key in their journal.
 
+## Cost
+
+The command's code went from 2,186 to about 1,670 lines; its sealing plan and send window are now [shared](one-delivery-for-gateway-and-append.md).
+Sealed appends to four nodes of 71dec37a, all on four cores of a busy machine, five alternating runs, median and worst in seconds:
+
+| Input | 71dec37a | Now |
+|---|---|---|
+| One line | 0.71, 1.03 | 0.80, 0.95 |
+| 300,000 short lines | 4.57, 6.63 | 4.65, 5.58 |
+| 150,000 lines of 1 KB | 4.18, 4.59 | 4.47, 5.10 |
+
+The first version took 0.2 s longer for one line: the old code had loaded the ciphers early by accident, when it computed the tag by sealing. A thread now does that while the client connects.
+
 ## What remains
 
 - A `--new` that is killed before it has moved the earlier append, and is then retried with `--resume` and an equal input, continues the earlier

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.Termination;
@@ -24,6 +25,7 @@ import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
@@ -140,7 +142,7 @@ public final class AppendCommand implements Callable<Integer> {
         int shard = client.computeShard(keyBytes);
         ClientId clientId = client.getClientId();
         SealingDirectory keys = client.getConfig().getSealingDirectory();
-        Sealer sealer = isPlaintext ? null : keys.createSealer(client.getShardCount());
+        Sealer sealer = isPlaintext ? null : createSealer(keys, client.getShardCount());
         Bytes storedKey = isPlaintext
                 ? keyBytes
                 : keys.createTagger(client.getShardCount()).computeTag(keyBytes);
@@ -182,6 +184,13 @@ public final class AppendCommand implements Callable<Integer> {
                 state.markComplete();
             }
         }
+    }
+
+    /** The first seal loads the ciphers, which takes about as long as connecting, so a thread does it meanwhile. */
+    private static Sealer createSealer(SealingDirectory keys, int shardCount) throws IOException {
+        Sealer sealer = keys.createSealer(shardCount);
+        var _ = CompletableFuture.supplyAsync(() -> sealer.seal(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload"))));
+        return sealer;
     }
 
     /** Returns null if the receipts go to a regular file. */
