@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Instant;
 import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.format.FormatException;
@@ -18,10 +19,12 @@ public record Period(@Nullable Instant since, @Nullable Instant until) {
         }
     }
 
+    @JsonIgnore
     public long getSinceMillis() {
         return since == null ? 0 : toLogTimeMillis(since);
     }
 
+    @JsonIgnore
     public long getUntilMillis() {
         return until == null ? END_OF_TIME_MILLIS : toLogTimeMillis(until);
     }
