@@ -18,6 +18,7 @@ import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.client.lookup.Period;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.UnkeyedNotice;
@@ -85,6 +86,36 @@ final class LookupMatchingTest extends ClientTestBase {
         addRecords(PATIENT, bundle.substring(bundle.lastIndexOf("\"entity\"")));
 
         assertIncomplete(createQuery(PATIENT), Kind.SHARED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3})
+    void joinsThePartsOfAnOversizeBundleAndReturnsOnlyThePatientsEvent(int patient) throws Exception {
+        List<String> events = IntStream.range(0, 4)
+                .mapToObj(number -> createEvent("x".repeat(100_000), "Patient/" + number))
+                .toList();
+        List<String> parts = splitRecord(createBundle(events.toArray(String[]::new)));
+        for (String part : parts) {
+            IntStream.range(0, 4).forEach(number -> addRecords("Patient/" + number, part));
+        }
+
+        assertComplete(createQuery("Patient/" + patient), events.get(patient));
+        shard.prunedSize = 4;
+        assertThat(runLookup(createQuery("Patient/" + patient)).omissions())
+                .as("the omissions without the first part")
+                .extracting(Omission::kind)
+                .contains(Kind.SHARED);
+        assertThat(matches).isEmpty();
+    }
+
+    @Test
+    void anOversizeEventKeepsItsServer() throws Exception {
+        String bob = createEvent("x".repeat(300_000), ST_ANNE_PATIENT);
+        addRecords(PATIENT, createEvent("alice", MERCY_PATIENT));
+        addRecords(PATIENT, splitRecord(bob).toArray(String[]::new));
+
+        assertIncomplete(createQuery(PATIENT), Kind.AMBIGUOUS);
+        assertComplete(createQuery(ST_ANNE_PATIENT), bob);
     }
 
     @Test
@@ -296,6 +327,10 @@ final class LookupMatchingTest extends ClientTestBase {
         shard.addEntries(
                 OTHER_PRODUCER,
                 Stream.of(records).map(record -> createRecord(key, record)).toList());
+    }
+
+    private static List<String> splitRecord(String record) {
+        return List.of(record.substring(0, Limits.MAX_ENTRY_BYTES), record.substring(Limits.MAX_ENTRY_BYTES));
     }
 
     private static Entry createRecord(String key, String record) {

@@ -71,6 +71,17 @@ final class EntryClassifier {
         return new Classification(view, findings);
     }
 
+    /** Classifies the joined parts of a record. Its matches are numbered as events, since none is the content of one entry. */
+    Classification classifyJoined(EntryView firstPart, Bytes record, String memberName) {
+        return new Classification(
+                firstPart,
+                matcher.classifyRecord(firstPart.key(), record, memberName).stream()
+                        .map(finding -> finding instanceof Candidate whole && whole.eventIndex() == null
+                                ? new Candidate(whole.data(), 0, whole.time(), whole.origin())
+                                : finding)
+                        .toList());
+    }
+
     private static List<Finding> classifyGap(Bytes data) {
         try {
             GapNotice gap = Json.parse(data, GapNotice.class);

@@ -12,11 +12,14 @@ import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.event.TimeSpan;
+import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.lookup.Finding.Candidate;
 import org.balvane.auditlog.client.lookup.Finding.Caveat;
 import org.balvane.auditlog.client.lookup.Finding.Origin;
 import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,15 @@ final class KeyMatcher {
                 || !EventExtractor.extractEvents(data).events().isEmpty();
     }
 
+    /** Returns whether {@code record} is well-formed, and {@code key} is that of a patient of its events. */
+    static boolean isPatientOfRecord(Bytes key, Bytes record) {
+        Extraction extraction = EventExtractor.extractEvents(record);
+        String patientKey = PatientId.parse(key.toUtf8()).key();
+        return extraction.isComplete()
+                && Stream.concat(extraction.events().stream(), extraction.remainders().stream())
+                        .anyMatch(part -> namesKey(part.patients(), patientKey));
+    }
+
     List<Finding> classifyRecord(Bytes key, Bytes data, String memberName) {
         PatientId keyId = PatientId.parse(key.toUtf8());
         if (!namesKey(subjects, keyId.key()) && EventExtractor.isEventWithout(data, subjects)) {
@@ -71,7 +83,14 @@ final class KeyMatcher {
         Extraction extraction = EventExtractor.extractEvents(data);
         List<AuditEvent> parts = Stream.concat(extraction.events().stream(), extraction.remainders().stream())
                 .toList();
-        if (parts.isEmpty() || (parts.size() == 1 && !extraction.isComplete())) {
+        if (!parts.isEmpty() && isLastPart(data, extraction) && !isJson(data)) {
+            return List.of(
+                    namesKey(subjects, keyId.key())
+                            ? Caveat.create(Kind.SHARED, null, ANY_TIME)
+                            : new Caveat(Kind.UNKEYED, findSource(key, keyId), "", ANY_TIME, data));
+        }
+        boolean isFirstPart = data.length() == Limits.MAX_ENTRY_BYTES;
+        if (parts.isEmpty() || (!extraction.isComplete() && (parts.size() == 1 || isFirstPart))) {
             return classifyUnparsed(key, keyId, data, extraction.isComplete());
         }
         if (namesKey(subjects, keyId.key())
@@ -92,7 +111,7 @@ final class KeyMatcher {
             return classifyUnparsed(key, keyId, data, extraction.isComplete());
         }
         if (!extraction.isComplete()) {
-            findings.add(Caveat.create(Kind.UNKEYED, findSource(key, keyId), ANY_TIME));
+            findings.add(new Caveat(Kind.UNKEYED, findSource(key, keyId), "", ANY_TIME, data));
         }
         return findings;
     }
@@ -114,7 +133,8 @@ final class KeyMatcher {
     private List<Finding> classifyUnparsed(Bytes key, PatientId keyId, Bytes data, boolean isWellFormed) {
         if (namesKey(subjects, keyId.key())) {
             // A malformed Bundle, or a part of one over the entry limit, cannot be split into its events.
-            boolean isShared = hasPatientForm(keyId) && refersToOtherPatient(data);
+            boolean isShared = hasPatientForm(keyId)
+                    && (refersToOtherPatient(data) || (!isWellFormed && data.length() == Limits.MAX_ENTRY_BYTES));
             return Stream.ofNullable(
                             isShared ? Caveat.create(Kind.SHARED, null, ANY_TIME) : compareKey(key, keyId, data, null))
                     .toList();
@@ -128,7 +148,7 @@ final class KeyMatcher {
         }
         boolean lacksPatientKey = source != null && !source.startsWith(RESERVED_KEY_PREFIX);
         return seeksPatient && (lacksPatientKey || !isWellFormed)
-                ? List.of(Caveat.create(Kind.UNKEYED, source, time))
+                ? List.of(new Caveat(Kind.UNKEYED, source, "", time, isWellFormed ? null : data))
                 : List.of();
     }
 
@@ -187,6 +207,31 @@ final class KeyMatcher {
 
     private boolean hasStatedServer(String key) {
         return subjects.stream().anyMatch(subject -> subject.key().equals(key) && subject.server() != null);
+    }
+
+    /** The end of a longer record closes objects that it has not opened, and its start may belong to any other event. */
+    private static boolean isLastPart(Bytes data, Extraction extraction) {
+        return countUnclosedBraces(data)
+                < extraction.events().stream()
+                        .mapToInt(event -> countUnclosedBraces(event.resource()))
+                        .sum();
+    }
+
+    private static boolean isJson(Bytes data) {
+        try {
+            JsonRecords.parse(data);
+            return true;
+        } catch (FormatException _) {
+            return false;
+        }
+    }
+
+    private static int countUnclosedBraces(Bytes data) {
+        int count = 0;
+        for (int index = data.offset(); index < data.offset() + data.length(); index++) {
+            count += data.array()[index] == '{' ? 1 : data.array()[index] == '}' ? -1 : 0;
+        }
+        return count;
     }
 
     private boolean refersToOtherPatient(Bytes data) {

@@ -86,6 +86,7 @@ public final class Lookup {
             }
             omissions.addOmission(Omission.create(Kind.UNAVAILABLE, search.getShard(), String.valueOf(e.getMessage())));
         }
+        search.finishRange();
         return search;
     }
 }

@@ -125,6 +125,11 @@ final class MatchCollector {
                 candidate.origin()));
     }
 
+    /** Notes a part of a record that was searched whole, so that its copies under other keys are no omissions. */
+    synchronized void addSearchedPart(EntryMetadata entry, Bytes data) {
+        matchCounts.merge(computeId(entry, data), 1, Integer::sum);
+    }
+
     void addCaveat(EntryMetadata entry, Caveat caveat) {
         Bytes data = caveat.data();
         if (data == null || omissions.isExcluded(caveat) || !deferCaveat(entry, computeId(entry, data), caveat)) {

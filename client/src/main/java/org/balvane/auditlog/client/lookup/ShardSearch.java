@@ -11,7 +11,9 @@ import org.balvane.auditlog.client.lookup.EntryClassifier.Classification;
 import org.balvane.auditlog.client.lookup.Finding.Candidate;
 import org.balvane.auditlog.client.lookup.Finding.Caveat;
 import org.balvane.auditlog.client.lookup.Omission.Kind;
+import org.balvane.auditlog.client.lookup.PartJoiner.Part;
 import org.balvane.auditlog.client.seal.Author;
+import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.VerificationException;
@@ -34,6 +36,7 @@ public final class ShardSearch {
     private final EntryClassifier classifier;
     private final MatchCollector collector;
     private final OmissionCounter omissions;
+    private final PartJoiner joiner = new PartJoiner();
     private RangeStart start = RangeStart.LOG_START;
     private long endIndex;
     private @Nullable Instant archiveEnd;
@@ -151,9 +154,14 @@ public final class ShardSearch {
                             entry.getMetadata().memberName()))
                     .toList();
             for (int index = 0; index < chunk.size(); index++) {
-                addFindings(chunk.get(index).getMetadata(), classifications.get(index));
+                addGroups(joiner.addPart(new Part(chunk.get(index).getMetadata(), classifications.get(index))));
             }
         }
+    }
+
+    /** Searches the parts of records whose ends the range does not have. */
+    void finishRange() throws IOException, InterruptedException {
+        addGroups(joiner.removeGroups());
     }
 
     LookupVerdict.ShardRange getRange() {
@@ -163,6 +171,24 @@ public final class ShardSearch {
     private boolean isInScope(EntryMetadata entry) {
         return isInRange(entry.index(), entry.timeMillis())
                 && query.includesMember(entry.producer().member(), entry.memberName());
+    }
+
+    private void addGroups(List<List<Part>> groups) throws IOException, InterruptedException {
+        for (List<Part> parts : groups) {
+            Part first = parts.getFirst();
+            EntryView view = first.classification().view();
+            Bytes record = parts.size() == 1 ? null : PartJoiner.joinParts(parts);
+            if (record != null && KeyMatcher.isPatientOfRecord(view.key(), record)) {
+                addFindings(
+                        first.entry(),
+                        classifier.classifyJoined(view, record, first.entry().memberName()));
+                parts.forEach(part -> collector.addSearchedPart(part.entry(), part.getData()));
+            } else {
+                for (Part part : parts) {
+                    addFindings(part.entry(), part.classification());
+                }
+            }
+        }
     }
 
     private void addFindings(EntryMetadata entry, Classification classification)

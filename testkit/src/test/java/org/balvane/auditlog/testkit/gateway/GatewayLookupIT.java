@@ -53,7 +53,9 @@ final class GatewayLookupIT {
                                     "/v1/batches?id_pointer=/id&key_pointer=/p&on_invalid=save",
                                     "{\"id\":1,\"p\":\"a\"}\n{\"p\":\"b\",",
                                     "Content-Type",
-                                    "application/x-ndjson")
+                                    "application/x-ndjson",
+                                    "Idempotency-Key",
+                                    "unkeyed")
                             .body()
                             .lines())
                     .hasSize(2);
