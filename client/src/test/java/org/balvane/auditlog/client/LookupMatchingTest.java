@@ -154,6 +154,30 @@ final class LookupMatchingTest extends ClientTestBase {
     }
 
     @Test
+    void aValueWithoutASystemIsASystemsPatientOnlyIfTheReaderStatesIt() throws Exception {
+        String qualified = createEvent("a", "Patient?identifier=mrn|A1");
+        String bare = createEvent("b", "Patient?identifier=A1");
+        addRecords("ehr", qualified, bare, createEvent("c", "Patient?identifier=lab|A1"));
+
+        assertThat(assertIncomplete(createQuery("A1"), Kind.AMBIGUOUS, bare).formatLine())
+                .contains("system mrn", "system lab");
+        assertIncomplete(createQuery("mrn|A1"), Kind.AMBIGUOUS, qualified);
+        assertComplete(createQuery("mrn|A1", "A1"), qualified, bare);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Patient/17, description, patient=Patient/17",
+        // The base64 of Task?owner=Practitioner%2Fx9
+        "Practitioner/x9, query, VGFzaz9vd25lcj1QcmFjdGl0aW9uZXIlMkZ4OQ=="
+    })
+    void anEventWhoseTextOrQueryHasTheKeyIsAnOmission(String key, String element, String text) throws Exception {
+        addRecords("ehr", "{\"resourceType\":\"AuditEvent\",\"entity\":[{\"%s\":\"%s\"}]}".formatted(element, text));
+
+        assertIncomplete(createQuery(key), Kind.NOT_INDEXED);
+    }
+
+    @Test
     void refusesAnUnknownMember() {
         assertThatThrownBy(() -> runLookup(createQuery(PATIENT).withMembers("mercy")))
                 .hasMessageContaining("'mercy'; expected a number below 4 or one of member-0");

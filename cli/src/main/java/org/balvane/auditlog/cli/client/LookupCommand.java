@@ -159,7 +159,7 @@ public final class LookupCommand implements Callable<Integer> {
                     case GAP, UNKEYED, NOT_INDEXED ->
                         "--exclude-source NAME, or '*', states that the verdict does not cover those sources";
                     case AMBIGUOUS ->
-                        "give --key as SERVER/Patient/ID, or --member for an id without a server; two --key options state that both are one person";
+                        "give --key as SERVER/Patient/ID or SYSTEM|VALUE, or --member for an id without a server; two --key options state that both are one person";
                     case UNTIMED -> "--saved-until selects entries by when they were saved";
                     case OVER_LIMIT -> "look up shorter periods";
                     case SHARED -> "'auditlog read' prints such a record whole";

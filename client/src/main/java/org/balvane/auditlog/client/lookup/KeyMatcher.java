@@ -170,8 +170,19 @@ final class KeyMatcher {
         if (!patients.isEmpty()) {
             return comparePatients(patients, data, eventIndex, event.time(), new Origin(false, memberName));
         }
-        String text = KeyText.decodeText(data);
-        return keyTexts.stream().anyMatch(keyText -> keyText.occursAsValue(text))
+        for (PatientId patient : event.patients()) {
+            if (subjects.stream().anyMatch(subject -> mayBeSameIdentifier(subject, patient))) {
+                String system = findSystem(patient);
+                String detail = system == null ? "no system stated" : "system " + system;
+                return new Caveat(Kind.AMBIGUOUS, null, detail, event.time(), data);
+            }
+        }
+        if (event.patients().stream().anyMatch(this::hasQueriedValue)) {
+            // The query states another system, so the text of this identifier is no reason for doubt.
+            return null;
+        }
+        String text = KeyText.decodeEventText(data);
+        return keyTexts.stream().anyMatch(keyText -> keyText.occursAsWord(text))
                 ? new Caveat(Kind.NOT_INDEXED, null, "", event.time(), data)
                 : null;
     }
@@ -203,6 +214,23 @@ final class KeyMatcher {
     /** Returns null for a patient's key, which the verdict on another patient must not disclose. */
     private static @Nullable String findSource(Bytes key, PatientId keyId) {
         return hasPatientForm(keyId) ? null : key.toUtf8();
+    }
+
+    /** Returns whether both have one value and only one states a system, unless another key of the query states the system. */
+    private boolean mayBeSameIdentifier(PatientId subject, PatientId patient) {
+        String suffix = "|" + subject.key();
+        return subject.key().endsWith("|" + patient.key())
+                || (patient.key().endsWith(suffix)
+                        && subjects.stream().noneMatch(other -> other.key().endsWith(suffix)));
+    }
+
+    private boolean hasQueriedValue(PatientId patient) {
+        return subjects.stream().anyMatch(subject -> patient.key().endsWith("|" + subject.key()));
+    }
+
+    private static @Nullable String findSystem(PatientId patient) {
+        int separatorIndex = patient.key().indexOf('|');
+        return separatorIndex < 0 ? null : patient.key().substring(0, separatorIndex);
     }
 
     private boolean hasStatedServer(String key) {

@@ -1,12 +1,19 @@
 package org.balvane.auditlog.client.lookup;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 
 /** Finds a key in the text of a record. An occurrence is never a match, because the text does not say what it names. */
 final class KeyText {
     private static final Pattern FHIR_BASE = Pattern.compile("^https?://.*/(?=[A-Z][A-Za-z]+/[^/]+$)");
+
+    private static final Pattern ENCODED_QUERY = Pattern.compile(
+            "(?:\"query\"\\s*+:\\s*+\"|<(?:[\\w.-]++:)?ParticipantObjectQuery>)((?:[\\w+/\\s-]++|\\\\[nr])++)");
+
+    private static final Pattern URL_ESCAPE = Pattern.compile("%(\\p{XDigit}{2})");
 
     /** Empty unless the key is an identifier with a system. A record states that apart from the value. */
     private final String system;
@@ -25,34 +32,47 @@ final class KeyText {
         return new String(data.array(), data.offset(), data.length(), StandardCharsets.ISO_8859_1).replace("\\/", "/");
     }
 
+    /** Returns the {@link #decodeText} of an audit event, followed by that of each query in it without base64 and URL encoding. */
+    static String decodeEventText(Bytes data) {
+        String text = decodeText(data);
+        StringBuilder decoded = new StringBuilder(text);
+        ENCODED_QUERY.matcher(text).results().forEach(query -> {
+            String digits = query.group(1)
+                    .replaceAll("\\\\[nr]|\\s", "")
+                    .replace('-', '+')
+                    .replace('_', '/');
+            // A last single digit encodes no byte.
+            byte[] bytes = Base64.getDecoder().decode(digits.length() % 4 == 1 ? digits + "A" : digits);
+            decoded.append(' ')
+                    .append(URL_ESCAPE
+                            .matcher(decodeText(Bytes.wrap(bytes)))
+                            .replaceAll(escape -> Matcher.quoteReplacement(
+                                    Character.toString(Integer.parseInt(escape.group(1), 16)))));
+        });
+        return decoded.toString();
+    }
+
     /** Returns whether {@code text} has the key other than inside a longer word or number. */
     boolean occursAsWord(String text) {
-        return occursBetween(text, KeyText::isWordBoundary);
-    }
-
-    /** Returns whether {@code text}, which is JSON or XML, has the key as a whole value or as segments of a URL. */
-    boolean occursAsValue(String text) {
-        return occursBetween(text, (_, edgeIndex, step) -> "\"'/".indexOf(getCharacter(text, edgeIndex + step)) >= 0);
-    }
-
-    private interface BoundaryTest {
-        /** Tests the characters beyond {@code edgeIndex} in the direction of {@code step}, which is 1 or -1. */
-        boolean isBoundary(String text, int edgeIndex, int step);
-    }
-
-    private boolean occursBetween(String text, BoundaryTest test) {
         if (value.isEmpty()) {
             return false;
         }
         for (int index = text.indexOf(value); index >= 0; index = text.indexOf(value, index + 1)) {
-            if (test.isBoundary(text, index, -1) && test.isBoundary(text, index + value.length() - 1, 1)) {
+            // An identifier's value may equal the id of any resource.
+            boolean isResourceId = !system.isEmpty() && getCharacter(text, index - 1) == '/';
+            if (!isResourceId
+                    && isWordBoundary(text, index, -1)
+                    && isWordBoundary(text, index + value.length() - 1, 1)) {
                 return text.contains(system);
             }
         }
         return false;
     }
 
-    /** The digits of a time, date, address or decimal fraction are one number. */
+    /**
+     * Tests the characters beyond {@code edgeIndex} in the direction of {@code step}, which is 1 or -1. The digits of a time, date,
+     * address or decimal fraction are one number.
+     */
     private static boolean isWordBoundary(String text, int edgeIndex, int step) {
         char neighbor = getCharacter(text, edgeIndex + step);
         boolean continuesNumber = Character.isDigit(text.charAt(edgeIndex))
