@@ -89,7 +89,7 @@ public record RecordRouter(
             List<PatientId> patients = extraction.events().stream()
                     .flatMap(event -> event.patients().stream())
                     .toList();
-            return List.of(new AuditEvent(List.of(record), record, null, null, patients));
+            return List.of(new AuditEvent(List.of(record), record, patients));
         }
         return Stream.concat(extraction.events().stream(), extraction.remainders().stream())
                 .toList();

@@ -18,6 +18,7 @@ final class AtnaReader {
     private static final String PATIENT_NUMBER_ID_TYPE = "2";
 
     private final PatientSet patients;
+    private final DecodedText decodedText = new DecodedText();
     private @Nullable TimeSpan time;
 
     /** The id of the current participant object, if it is a person without a role. */
@@ -31,8 +32,9 @@ final class AtnaReader {
     static AuditEvent readEvent(Bytes message, ExtractionBudget budget) {
         AtnaReader atna = new AtnaReader(budget);
         try {
-            XMLStreamReader reader = XmlReaders.createReader(
-                    ESCAPED_WHITESPACE.matcher(message.toUtf8()).replaceAll(" "));
+            XMLStreamReader reader = XmlReaders.createReader(ESCAPED_WHITESPACE
+                    .matcher(DecodedText.decodeCharacters(message))
+                    .replaceAll(" "));
             while (reader.hasNext()) {
                 if (reader.next() == XMLStreamConstants.START_ELEMENT) {
                     atna.readElement(reader);
@@ -41,7 +43,8 @@ final class AtnaReader {
         } catch (XMLStreamException _) {
             budget.markIncomplete();
         }
-        return new AuditEvent(List.of(message), message, null, atna.time, atna.patients.toList());
+        return new AuditEvent(
+                List.of(message), message, null, atna.time, atna.patients.toList(), atna.decodedText.toString());
     }
 
     private void readElement(XMLStreamReader reader) throws XMLStreamException {
@@ -54,7 +57,9 @@ final class AtnaReader {
                     Hl7Identifiers.convertToKeys(personId).forEach(patients::addIdentifier);
                 }
             }
-            case "ParticipantObjectQuery" -> QueryPatients.addPatients(reader.getElementText(), patients);
+            case "ParticipantObjectQuery" ->
+                QueryPatients.addPatients(decodedText.addBase64(reader.getElementText()), patients);
+            case "ParticipantObjectDetail" -> decodedText.addBase64(XmlReaders.getAttribute(reader, "value"));
             default -> {}
         }
     }

@@ -13,13 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param id the FHIR resource's own id, or null
  * @param time when it happened, or null if it does not say
  * @param patients distinct, in the order in which the event names them
+ * @param decodedText its base64 queries and details, decoded and a line each, in which a reader can search for further names
  */
 public record AuditEvent(
         List<Bytes> slices,
         Bytes resource,
         @Nullable String id,
         @Nullable TimeSpan time,
-        List<PatientId> patients) {
+        List<PatientId> patients,
+        String decodedText) {
+    /** Creates a part of a record that is no event. */
+    public AuditEvent(List<Bytes> slices, Bytes resource, List<PatientId> patients) {
+        this(slices, resource, null, null, patients, "");
+    }
+
     /** Returns a record that holds no other event, and from which the extractor reads the same id, time and patients. */
     public Bytes data() {
         if (slices.size() == 1) {

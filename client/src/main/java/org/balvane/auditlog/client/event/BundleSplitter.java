@@ -62,12 +62,14 @@ final class BundleSplitter {
             }
         }
         if (targets.isEmpty() && !patients.hasUsedDefaultServer()) {
-            return new AuditEvent(List.of(data), data, event.findId(), event.findTime(), patients.toList());
+            return new AuditEvent(
+                    List.of(data), data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText());
         }
         List<Bytes> slices = new ArrayList<>(List.of(createBundleStart(fullUrl), data, ENTRY_END));
         slices.addAll(targetSlices);
         slices.add(BUNDLE_END);
-        return new AuditEvent(slices, data, event.findId(), event.findTime(), patients.toList());
+        return new AuditEvent(
+                slices, data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText());
     }
 
     /** Returns whether an event that {@link #readEvent} has returned includes {@code entry}. */
@@ -77,11 +79,7 @@ final class BundleSplitter {
 
     AuditEvent readRemainder(BundleEntry entry) {
         return new AuditEvent(
-                List.of(entry.data()),
-                entry.data(),
-                null,
-                null,
-                readPatients(entry).toList());
+                List.of(entry.data()), entry.data(), readPatients(entry).toList());
     }
 
     private PatientSet readPatients(BundleEntry entry) {

@@ -21,7 +21,7 @@ public final class EventExtractor {
     private static final Pattern SEPARATORS = Pattern.compile("[\\s\\[\\],\\uFEFF]*+");
 
     /** A FHIR event without these has no JSON, HL7 or URL escape of a letter or digit, and no base64 that is decoded. */
-    private static final List<String> ENCODING_MARKERS = List.of("\\u", "\\\\", "%", "\"query\"");
+    private static final List<String> ENCODING_MARKERS = List.of("\\u", "\\\\", "%", "\"query\"", "\"detail\"");
 
     private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^A-Za-z0-9]");
 
@@ -104,12 +104,18 @@ public final class EventExtractor {
                         : List.of(container);
                 events.set(
                         eventCount,
-                        new AuditEvent(slices, event.resource(), event.id(), event.time(), event.patients()));
+                        new AuditEvent(
+                                slices,
+                                event.resource(),
+                                event.id(),
+                                event.time(),
+                                event.patients(),
+                                event.decodedText()));
             }
         } else if (hasEnvelope) {
             List<Bytes> slices = new ArrayList<>();
             gaps.forEach(gap -> slices.addAll(List.of(PLACEHOLDER, gap)));
-            remainders.add(new AuditEvent(slices.subList(1, slices.size()), Bytes.EMPTY, null, null, List.of()));
+            remainders.add(new AuditEvent(slices.subList(1, slices.size()), Bytes.EMPTY, List.of()));
         }
     }
 

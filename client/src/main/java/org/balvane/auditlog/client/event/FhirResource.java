@@ -18,18 +18,21 @@ final class FhirResource {
 
     private static final String AGENT_ROLE = "PAT";
 
+    private final boolean isQuery;
     private final JsonNode root;
     private final PatientSet patients;
     private final Set<String> references = new LinkedHashSet<>();
+    private final DecodedText decodedText = new DecodedText();
 
-    private FhirResource(JsonNode root, PatientSet patients) {
+    private FhirResource(JsonNode root, PatientSet patients, boolean isQuery) {
+        this.isQuery = isQuery;
         this.root = root;
         this.patients = patients;
     }
 
     /** Adds the patients of the well-formed resource {@code data} to {@code patients}. */
     static FhirResource read(Bytes data, PatientSet patients) {
-        FhirResource resource = new FhirResource(JsonRecords.parse(data), patients);
+        FhirResource resource = new FhirResource(JsonRecords.parse(data), patients, false);
         // The receipt of an event is that of its first patient, who should be the one whose data it concerns.
         selectTexts(resource.root, "entity", "what", "reference")
                 .forEach(url -> FhirUrls.addLiteralReference(url, null, patients));
@@ -37,9 +40,19 @@ final class FhirResource {
         return resource;
     }
 
+    /** Like {@link #read}, for the body of an audited request. It reads no query inside that, which bounds the recursion. */
+    static void readQuery(Bytes data, PatientSet patients) {
+        FhirResource query = new FhirResource(JsonRecords.parse(data), patients, true);
+        query.visitElement("", query.root);
+    }
+
     /** Returns the text of each reference to a resource of any type. */
     Set<String> getReferences() {
         return references;
+    }
+
+    String getDecodedText() {
+        return decodedText.toString();
     }
 
     @Nullable
@@ -101,8 +114,16 @@ final class FhirResource {
                     .filter(url -> url.contains("?"))
                     .forEach(url -> FhirUrls.addSearchParameters(url, false, patients));
         }
-        if (name.equals("entity")) {
-            selectTexts(element, "query").forEach(query -> QueryPatients.addPatients(query, patients));
+        if (name.equals("request")) {
+            selectTexts(element, "url").forEach(url -> FhirUrls.addRequestUrl(url, patients));
+        } else if (name.equals("parameter") && hasText(element, "sourceIdentifier"::equals, "name")) {
+            selectTexts(element, "valueString").forEach(patients::addIdentifier);
+            addIdentifiers(element, "valueIdentifier");
+        } else if (name.equals("entity") && !isQuery) {
+            selectTexts(element, "query")
+                    .forEach(query -> QueryPatients.addPatients(decodedText.addBase64(query), patients));
+            selectTexts(element, "detail", "valueBase64Binary").forEach(decodedText::addBase64);
+            selectTexts(element, "detail", "value").forEach(decodedText::addBase64);
         }
     }
 
@@ -130,7 +151,11 @@ final class FhirResource {
 
     /** Adds identifiers in the syntax of a FHIR search token. */
     private void addIdentifiers(JsonNode owner) {
-        for (String property : List.of("identifier", "userId")) {
+        addIdentifiers(owner, "identifier", "userId");
+    }
+
+    private void addIdentifiers(JsonNode owner, String... properties) {
+        for (String property : properties) {
             for (JsonNode identifier : selectValues(owner, property)) {
                 List<String> systems = selectTexts(identifier, "system");
                 for (String value : selectTexts(identifier, "value")) {

@@ -107,8 +107,12 @@ final class FhirUrls {
         return hasPatient;
     }
 
-    static boolean isPatientSearch(String url) {
-        return PATIENT_SEARCH.matcher(url).find();
+    /** Adds the patients in the path and the parameters of {@code url}, which may also be parameters alone. */
+    static void addRequestUrl(String url, PatientSet patients) {
+        if (url.contains("?") || !url.contains("=")) {
+            addLiteralReference(url, null, patients);
+        }
+        addSearchParameters(url, PATIENT_SEARCH.matcher(url).find(), patients);
     }
 
     private static boolean addSearchValue(
@@ -145,7 +149,7 @@ final class FhirUrls {
     }
 
     /** A plus sign, and a percent sign that starts no escape, are ordinary characters. */
-    private static String decodeText(String text) {
+    static String decodeText(String text) {
         return text.contains("%")
                 ? URLDecoder.decode(
                         INVALID_ESCAPE.matcher(text).replaceAll("%25").replace("+", "%2B"), StandardCharsets.UTF_8)

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.client.event;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -9,6 +8,9 @@ import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,12 @@ final class QueryPatients {
     private static final Pattern HTTP_REQUEST_LINE = Pattern.compile("^(?:[A-Z]++ ++)?(.*?)(?: HTTP/[0-9.]++)?$");
     private static final Pattern HTTP_BODY_SEPARATOR = Pattern.compile("\\r?\\n\\r?\\n");
 
-    /** The group is the third field, which has the parameters. */
-    private static final Pattern QPD_SEGMENT = Pattern.compile("(?m)^QPD\\|[^|]*+\\|[^|]*+\\|([^|\\r\\n]*+)");
+    /** The groups are QPD-3, which has the parameters, and QRD-8, a person whose ninth component is the authority. */
+    private static final Pattern QUERY_SEGMENT =
+            Pattern.compile("(?m)^(?:QPD(?:\\|[^|]*+){2}\\|([^|\\r\\n]*+)|QRD(?:\\|[^|]*+){7}\\|([^|\\r\\n]*+))");
+
+    /** A GraphQL query also starts with a brace. */
+    private static final Pattern JSON_START = Pattern.compile("\\s*+\\{\\s*+\"");
 
     private static final Pattern QUOTED_VALUE = Pattern.compile("'([^']++)'");
 
@@ -32,24 +38,18 @@ final class QueryPatients {
 
     private QueryPatients() {}
 
-    /** Reads {@code encodedQuery} as base64, or as plain text if it is not valid base64. */
-    static void addPatients(String encodedQuery, PatientSet patients) {
-        byte[] bytes;
-        try {
-            bytes = Base64.getDecoder()
-                    .decode(encodedQuery.replaceAll("\\s", "").replace('-', '+').replace('_', '/'));
-        } catch (IllegalArgumentException _) {
-            bytes = encodedQuery.getBytes(StandardCharsets.UTF_8);
-        }
+    static void addPatients(Bytes encoded, PatientSet patients) {
         String query =
-                new String(bytes, StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
-        Matcher segment = QPD_SEGMENT.matcher(query);
+                DecodedText.decodeCharacters(encoded).replace("\uFEFF", "").strip();
+        Matcher segment = QUERY_SEGMENT.matcher(query);
         if (query.contains("\0")) {
-            addDicomPatient(new String(bytes, StandardCharsets.ISO_8859_1), patients);
+            addDicomPatient(new String(encoded.toByteArray(), StandardCharsets.ISO_8859_1), patients);
         } else if (query.startsWith("<")) {
             addXmlPatients(query, patients);
+        } else if (JSON_START.matcher(query).lookingAt()) {
+            addJsonPatients(query, patients);
         } else if (segment.find()) {
-            addHl7Patients(segment.group(1), patients);
+            addHl7Patients(segment, patients);
         } else {
             addHttpPatients(query, patients);
         }
@@ -60,18 +60,28 @@ final class QueryPatients {
         String url = HTTP_REQUEST_LINE
                 .matcher(request.lines().findFirst().orElse(""))
                 .replaceFirst("$1");
-        if (url.contains("?") || !url.contains("=")) {
-            FhirUrls.addLiteralReference(url, null, patients);
-        }
         String[] headAndBody = HTTP_BODY_SEPARATOR.split(request, 2);
-        if (headAndBody.length == 2) {
+        if (headAndBody.length == 2 && JSON_START.matcher(headAndBody[1]).lookingAt()) {
+            addJsonPatients(headAndBody[1], patients);
+        } else if (headAndBody.length == 2) {
             url += (url.contains("?") ? "&" : "?") + headAndBody[1].strip();
         }
-        FhirUrls.addSearchParameters(url, FhirUrls.isPatientSearch(url), patients);
+        FhirUrls.addRequestUrl(url, patients);
     }
 
-    /** {@code parameters} is the CX identifier of a PIX query, or the {@code @FIELD^VALUE} pairs of a demographics query. */
-    private static void addHl7Patients(String parameters, PatientSet patients) {
+    /** QPD-3 is the CX identifier of a PIX query, or the {@code @FIELD^VALUE} pairs of a demographics query. */
+    private static void addHl7Patients(Matcher segment, PatientSet patients) {
+        String parameters = segment.group(1);
+        if (parameters == null) {
+            for (String person : segment.group(2).split("~", -1)) {
+                String[] components = person.split("\\^", -1);
+                if (!components[0].isEmpty()) {
+                    patients.addIdentifier(Hl7Identifiers.convertToKey(
+                            components[0] + "^^^" + (components.length > 8 ? components[8] : "")));
+                }
+            }
+            return;
+        }
         if (!parameters.startsWith("@")) {
             Hl7Identifiers.convertToKeys(parameters).forEach(patients::addIdentifier);
             return;
@@ -85,6 +95,17 @@ final class QueryPatients {
         }
         addExactIdentifier(
                 fields.getOrDefault("@PID.3.4.2", fields.get("@PID.3.4.1")), fields.get("@PID.3.1"), patients);
+    }
+
+    /** {@code body} is the Parameters of an operation, or a Bundle of requests. Other JSON names no patient. */
+    private static void addJsonPatients(String body, PatientSet patients) {
+        Bytes data = Bytes.fromUtf8(body);
+        try {
+            FormatException.checkRange("query length in bytes", data.length(), 0, Limits.MAX_ENTRY_BYTES);
+            FhirResource.readQuery(data, patients);
+        } catch (FormatException _) {
+            patients.markIncomplete();
+        }
     }
 
     private static void addXmlPatients(String query, PatientSet patients) {

@@ -75,6 +75,11 @@ class EventExtractorTest {
             GET /fhir/Patient?identifier=s%7C1&_count=5 HTTP/1.1\\nHost: a; s|1
             POST /fhir/Observation/_search HTTP/1.1\\nHost: a\\n\\npatient=17; Patient/17
             Patient/17/$everything; Patient/17
+            { PatientList { id } }; ``
+            POST Patient/$ihe-pix HTTP/1.1\\n\\n{"parameter":[{"name":"sourceIdentifier","valueString":"s|1"}]}; s|1
+            {"parameter":[{"resource":{"resourceType":"Patient","identifier":[{"system":"s","value":"1"}]}}]}; s|1
+            {"resourceType":"Bundle","entry":[{"request":{"url":"Patient/17"}},{"request":{"url":"Flag?patient=18"}}]}; Patient/17 Patient/18
+            MSH|^~\\&|A\\nQRD|2027|R|I|q1|||1^RD|7^Smith^^^^^^^H~8|DEM; H|7 8
             Patient/$ihe-pix?sourceIdentifier=urn:oid:1.2|7; urn:oid:1.2|7
             Patient?family=Smith&identifier=s|; ``
             MSH|^~\\&|A\\nQPD|IHE PIX Query|1|7^^^H&1.2&ISO|^^^&1.3&ISO; urn:oid:1.2|7
@@ -112,6 +117,28 @@ class EventExtractorTest {
         assertThat(describePatients(record)).containsExactly(patients);
         assertThat(event.data().toUtf8()).isEqualTo(record);
         assertThat(event.time()).isEqualTo(createSpan("2026-03-01T09:00:00Z", "2026-03-01T09:00:00Z"));
+    }
+
+    @Test
+    void decodesQueriesAndDetails() {
+        String query = encodeBase64("identifier=s%7C1");
+        String detail = encodeBase64("PID|||7");
+
+        for (String record : List.of(
+                "{\"resourceType\":\"AuditEvent\",\"entity\":[{\"query\":\"" + query
+                        + "\",\"detail\":[{\"valueBase64Binary\":\"" + detail + "\"}]}]}",
+                createQueryMessage(query)
+                        .replace("</a:AuditM", "<ParticipantObjectDetail value=\"" + detail + "\"/></a:AuditM"))) {
+            assertThat(extractEvents(record).events().getFirst().decodedText()).isEqualTo("identifier=s|1\nPID|||7\n");
+        }
+    }
+
+    @Test
+    void readsAtnaMessageInLatin1() {
+        Bytes record = Bytes.wrap(createMessage("Müller^^^H").getBytes(StandardCharsets.ISO_8859_1));
+
+        assertThat(EventExtractor.extractEvents(record).events().getFirst().patients())
+                .containsExactly(new PatientId("H|Müller", null));
     }
 
     @Test
