@@ -117,6 +117,8 @@ public final class RangeStore {
     RangeFile readPending() throws IOException, InterruptedException {
         try {
             RangeFile file = RangeFile.readBack(layout.getPendingFile(), _ -> {});
+            // A killed process may have left its name unsynced.
+            AtomicFiles.syncDirectory(layout.directory());
             return checkStatement(file, file.getCustody());
         } catch (NoSuchFileException | FormatException _) {
             return null;

@@ -25,6 +25,7 @@ final class NodeThreads implements AutoCloseable {
     private final EventLoop eventLoop = eventLoops.next();
     private final Executor computeExecutor;
     private final Executor blockingExecutor;
+    private final Executor codedReadExecutor = createPool("coded-read-", 1, Thread.NORM_PRIORITY);
     private final Executor decodingExecutor = createPool("decode-", 1, Thread.NORM_PRIORITY);
 
     NodeThreads() {
@@ -50,6 +51,11 @@ final class NodeThreads implements AutoCloseable {
     /** Returns the executor of tasks that wait for the disk. */
     Executor getBlockingExecutor() {
         return blockingExecutor;
+    }
+
+    /** Returns the executor of reads that wait for other members' fragments. */
+    Executor getCodedReadExecutor() {
+        return codedReadExecutor;
     }
 
     /** Returns the executor that decodes long messages. It is never the event loop, even on one core. */

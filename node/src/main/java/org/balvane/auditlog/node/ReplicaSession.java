@@ -117,6 +117,7 @@ final class ReplicaSession implements AutoCloseable {
                         context.threads().getEventLoop(),
                         context.threads().getComputeExecutor(),
                         context.threads().getBlockingExecutor(),
+                        context.threads().getCodedReadExecutor(),
                         context.endpoint()::getConfigurations,
                         consentFile,
                         context.metrics()::recordRefusal));

@@ -356,7 +356,7 @@ public final class HistoryMaintenance {
     }
 
     void reportDamage(SegmentRange range, String description) {
-        if (Thread.currentThread().isInterrupted() || suspects.size() >= MAX_SUSPECT_COUNT) {
+        if (Thread.currentThread().isInterrupted() || suspects.size() >= MAX_SUSPECT_COUNT || isDeletedAsCoded(range)) {
             return;
         }
         addSuspect(range);
@@ -364,6 +364,16 @@ public final class HistoryMaintenance {
                 && !isBeingCopied(range)
                 && unreportedSuspects.remove(range.firstHeight())) {
             listener.onDamage(description);
+        }
+    }
+
+    /** Waits for a deletion that is under way. */
+    private boolean isDeletedAsCoded(SegmentRange range) {
+        try {
+            return range.lastHeight() <= coded.getHeldHeight()
+                    && catalog.query(() -> !range.equals(catalog.findSealedCeiling(range.lastHeight())));
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -79,6 +79,11 @@ public final class LogHistory implements SubtreeSource {
         return recent != null ? recent : query(height, section -> section.readBlock(height, allocate));
     }
 
+    /** Returns whether {@link #readBlock} would need other members' fragments. */
+    public boolean isOnlyCoded(long height) {
+        return height <= coded.get().getHeldHeight() && isOnlyCoded(height, segments.findCeiling(height));
+    }
+
     /** Unlike {@link #readBlock}, this needs no peer for a coded range. */
     SignedHeader readSignedHeader(long height) {
         Block recent = recentBlocks.find(height);
@@ -289,7 +294,7 @@ public final class LogHistory implements SubtreeSource {
     private @Nullable Block readLocalBlock(long leafIndex) {
         try {
             long height = findHeightOfLeaf(leafIndex);
-            return isOnlyCoded(height, segments.findCeiling(height)) ? null : readBlock(height);
+            return isOnlyCoded(height) ? null : readBlock(height);
         } catch (HistoryUnavailableException e) {
             if (e.getReason() == Reason.PRUNED) {
                 return null;

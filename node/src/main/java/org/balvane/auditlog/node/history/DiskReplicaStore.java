@@ -69,7 +69,12 @@ public final class DiskReplicaStore implements ReplicaStore {
 
     @Override
     public void readBlock(long height, Consumer<@Nullable Block> callback) {
-        read(() -> store.getHistory().readBlock(height), callback);
+        // A peer that far behind takes a snapshot, and a liar cannot make the read threads wait for fragments.
+        read(
+                () -> store.getHistory().isOnlyCoded(height)
+                        ? null
+                        : store.getHistory().readBlock(height),
+                callback);
     }
 
     @Override
@@ -82,7 +87,7 @@ public final class DiskReplicaStore implements ReplicaStore {
         read(() -> store.getHistory().readHeaders(firstHeight, blockCount), callback);
     }
 
-    private <T> void read(Supplier<T> reader, Consumer<@Nullable T> callback) {
+    private <T> void read(Supplier<@Nullable T> reader, Consumer<@Nullable T> callback) {
         readExecutor.execute(() -> {
             try {
                 T value = reader.get();

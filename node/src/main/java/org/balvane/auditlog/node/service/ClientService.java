@@ -67,7 +67,11 @@ public final class ClientService implements Acceptor, AutoCloseable {
         this.revocations = new RevocationService(context);
         this.upgrades = new UpgradeService(replica, host);
         this.gate = new FreshnessGate(context);
-        this.pages = new PageServer(history, host, replica::isCongested);
+        this.pages = new PageServer(
+                history,
+                host,
+                replica::isCongested,
+                () -> replica.getState().getRanges().coded().endIndex());
         this.proofs = new WorkQueue(host.loop(), host.blockingExecutor(), 1);
         this.records = new RecordAdmission(context, host);
         this.ticker = host.loop()

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.storage.LogHistory;
@@ -53,17 +54,25 @@ final class PageServer {
     private final BooleanSupplier isShardCongested;
     private final EventLoop loop;
     private final WorkQueue builds;
+
+    /** These wait for peers, so they take neither the turn nor the thread of another read. */
+    private final WorkQueue codedBuilds;
+
+    private final LongSupplier codedSize;
     private final Map<ClientSession, Reader> readers = new HashMap<>();
     private final Set<ClientSession> sendingSessions = new LinkedHashSet<>();
     private BlockBuffer buffer = new BlockBuffer();
+    private BlockBuffer codedBuffer = new BlockBuffer();
     private long heldBytes;
     private boolean retryScheduled;
 
-    PageServer(LogHistory history, ServiceHost host, BooleanSupplier isShardCongested) {
+    PageServer(LogHistory history, ServiceHost host, BooleanSupplier isShardCongested, LongSupplier codedSize) {
+        this.codedSize = codedSize;
         this.isShardCongested = isShardCongested;
         this.history = history;
         this.loop = host.loop();
         this.builds = new WorkQueue(loop, host.blockingExecutor(), 1);
+        this.codedBuilds = new WorkQueue(loop, host.codedReadExecutor(), 1);
     }
 
     void serve(ClientSession session, long requestId, Request.Read read, CertifiedHeader checkpoint) {
@@ -80,6 +89,7 @@ final class PageServer {
         }
         if (readers.isEmpty()) {
             buffer = new BlockBuffer();
+            codedBuffer = new BlockBuffer();
         }
     }
 
@@ -135,20 +145,22 @@ final class PageServer {
         reader.building = true;
         holdBytes(reader, maxBytes);
         Request.Read read = request.read();
-        BlockBuffer currentBuffer = buffer;
-        builds.submit(
-                session,
-                () -> session.encode(
-                        request.requestId(),
-                        PageBuilder.buildPage(
-                                history,
-                                currentBuffer,
-                                request.checkpoint(),
-                                read.freshness().knownTreeSize(),
-                                read.firstIndex(),
-                                maxBytes)),
-                frame -> sendPage(session, reader, frame),
-                refusal -> sendPage(session, reader, session.encode(request.requestId(), refusal)));
+        boolean isCoded = read.firstIndex() < codedSize.getAsLong();
+        BlockBuffer currentBuffer = isCoded ? codedBuffer : buffer;
+        (isCoded ? codedBuilds : builds)
+                .submit(
+                        session,
+                        () -> session.encode(
+                                request.requestId(),
+                                PageBuilder.buildPage(
+                                        history,
+                                        currentBuffer,
+                                        request.checkpoint(),
+                                        read.freshness().knownTreeSize(),
+                                        read.firstIndex(),
+                                        maxBytes)),
+                        frame -> sendPage(session, reader, frame),
+                        refusal -> sendPage(session, reader, session.encode(request.requestId(), refusal)));
     }
 
     private void sendPage(ClientSession session, Reader reader, Bytes frame) {

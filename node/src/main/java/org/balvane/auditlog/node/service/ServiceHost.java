@@ -13,6 +13,7 @@ import org.balvane.auditlog.transport.api.RefusalReason;
  * @param loop runs the connections and the replica
  * @param computeExecutor runs hashing and signature checks
  * @param blockingExecutor runs disk reads
+ * @param codedReadExecutor runs the reads of coded history, which wait for peers
  * @param configurations supplies the newest known chain
  * @param onRefusal counts a refused request, on any thread
  */
@@ -21,6 +22,7 @@ public record ServiceHost(
         EventLoop loop,
         Executor computeExecutor,
         Executor blockingExecutor,
+        Executor codedReadExecutor,
         Supplier<ConfigurationChain> configurations,
         UpgradeConsentFile consentFile,
         Consumer<RefusalReason> onRefusal) {}

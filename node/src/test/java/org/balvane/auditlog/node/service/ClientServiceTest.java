@@ -29,7 +29,11 @@ import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.UpgradeConsent;
+import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.ledger.TestCertificates;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.ledger.TestReports;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
@@ -60,6 +64,7 @@ final class ClientServiceTest implements ConnectionHandler {
     private final TestChain chain = new TestChain(network.keys, 0);
     private final StubReplica replica = new StubReplica(chain);
     private final BlockingQueue<Runnable> computeTasks = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Runnable> codedReadTasks = new LinkedBlockingQueue<>();
     private final AtomicInteger blockingTaskCount = new AtomicInteger();
     private final BlockingQueue<Envelope<Response>> responses = new LinkedBlockingQueue<>();
     private Path dataDirectory;
@@ -84,6 +89,7 @@ final class ClientServiceTest implements ConnectionHandler {
                             blockingTaskCount.incrementAndGet();
                             task.run();
                         },
+                        codedReadTasks::add,
                         () -> network.chain,
                         new UpgradeConsentFile(directory),
                         _ -> {}));
@@ -227,6 +233,34 @@ final class ClientServiceTest implements ConnectionHandler {
 
         replica.recovered = true;
         sendRequest(read);
+        assertThat(TestNetwork.takeNext(responses).message()).isInstanceOf(Response.Page.class);
+    }
+
+    @Test
+    void aReadOfCodedHistoryDelaysNoOtherReader() throws Exception {
+        network.runOnLoop(() -> {
+            TestCertificates certificates = new TestCertificates(network.keys, chain);
+            chain.appendRecords(List.of(chain.signSettings(new HistoryPolicy(1000, 1 << 20).toSettings())));
+            Custody custody = certificates.createCustody(2);
+            new TestReports(network.keys, chain).appendWindows(1, MemberSet.EMPTY);
+            chain.appendRecords(List.of(certificates.signCustody(custody, 4)));
+            chain.appendEntries(1, ENTRY_BYTES);
+            for (long height = 3; height <= chain.getHeight(); height++) {
+                Snapshot snapshot = chain.createSnapshot(height);
+                store.writeBlock(chain.getBlock(height), () -> {});
+                store.commit(snapshot.certified(), () -> snapshot);
+            }
+        });
+        sendRequest(new Request.Read(new Freshness(0, false), 255, 1, false));
+        Runnable codedRead = TestNetwork.takeNext(codedReadTasks);
+
+        connection = network.createEndpoint(network.authorities.getFirst().issueClient(0))
+                .connect(0, 0, this)
+                .get();
+        sendRequest(new Request.Read(new Freshness(0, false), 256, 1, false));
+
+        assertThat(TestNetwork.takeNext(responses).message()).isInstanceOf(Response.Page.class);
+        codedRead.run();
         assertThat(TestNetwork.takeNext(responses).message()).isInstanceOf(Response.Page.class);
     }
 

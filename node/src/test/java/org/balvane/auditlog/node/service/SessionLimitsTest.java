@@ -44,6 +44,7 @@ final class SessionLimitsTest implements ConnectionHandler {
                 network.getEventLoop(),
                 Runnable::run,
                 Runnable::run,
+                Runnable::run,
                 () -> chain,
                 new UpgradeConsentFile(directory),
                 _ -> {});

@@ -79,11 +79,15 @@ final class CodedHistoryIT {
 
         cluster.kill(selectNodes(0));
         ClusterGenerator.deleteTree(getDataDirectory(0));
+        // A directory in place of its temporary file keeps member 1 from repairing its fragments.
+        Path obstacle = getDataDirectory(1).resolve("coded/incomplete");
+        waitUntil("member 1 is not writing a fragment", () -> obstacle.toFile().mkdir());
         damageFragments(1);
         cluster.pause(selectNodes(2));
         assertEntriesReadBack(3);
         assertLookupAndProofWork();
 
+        Files.delete(obstacle);
         cluster.resume(selectNodes(2));
         startNodes(selectNodes(0));
         waitUntil(
@@ -93,8 +97,7 @@ final class CodedHistoryIT {
                                 .lines()
                                 .noneMatch(line -> line.contains("is damaged"))
                         && readStatus().get("fragment_holders").size() == 7);
-        // A node that is few blocks behind fetches them all, and deletes them again.
-        waitUntil("member 0 has no full copy", () -> countStoredEntries(0) == 0);
+        assertThat(countStoredEntries(0)).isZero();
         assertEntriesReadBack(0);
         cluster.stop(cluster.getNodes());
         assertAuditorsVerifyEveryEntry();

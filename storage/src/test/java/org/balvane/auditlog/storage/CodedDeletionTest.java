@@ -1,0 +1,71 @@
+package org.balvane.auditlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CodedDeletionTest {
+    private final TestChain chain = TestChain.createMixed(60);
+
+    @TempDir
+    private Path directory;
+
+    private record HeldPrefix(long getCertifiedHeight, long getHeldHeight) implements CodedHistory {
+        @Override
+        public <T> T query(long height, HistorySection.Query<T> query) {
+            throw new UnsupportedOperationException("height is " + height);
+        }
+    }
+
+    @Test
+    void onlySegmentsWhollyInHeldRangesAreDeleted() throws Exception {
+        List<SegmentFile> files = TestStore.writeAll(directory, chain);
+        long thirdHeight = files.get(2).firstHeight();
+        try (TestStore test = TestStore.open(directory, chain)) {
+            test.maintenance.attachCodedHistory(new HeldPrefix(chain.getHeight(), thirdHeight - 2));
+
+            test.maintenance.deleteCodedSegments(0);
+
+            assertThat(files.getFirst().path()).doesNotExist();
+            test.assertBlocks(files.get(1).firstHeight(), chain.getHeight());
+        }
+    }
+
+    @Test
+    void aScrubDuringTheDeletionReportsNoDamage() throws Exception {
+        SegmentFile first = TestStore.writeAll(directory, chain).getFirst();
+        SegmentRange range = Objects.requireNonNull(first.range());
+        AtomicReference<Thread> scrubber = new AtomicReference<>();
+        Disk disk = new CachedDisk() {
+            @Override
+            void delete(Path path) throws IOException {
+                super.delete(path);
+                if (path.equals(first.path())) {
+                    Thread thread = Objects.requireNonNull(scrubber.get());
+                    thread.start();
+                    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+                        Thread.onSpinWait();
+                    }
+                }
+            }
+        };
+        try (TestStore test = new TestStore(disk, directory, chain, LogStore.MIN_SEGMENT_BYTES)) {
+            test.maintenance.attachCodedHistory(new HeldPrefix(range.lastHeight(), range.lastHeight()));
+            FutureTask<Boolean> scrub = new FutureTask<>(() -> test.maintenance.scrub(range, _ -> {}));
+            scrubber.set(new Thread(scrub));
+
+            test.maintenance.deleteCodedSegments(0);
+
+            scrub.get();
+            assertThat(test.damageReports).isEmpty();
+            assertThat(test.maintenance.findSuspects()).isEmpty();
+        }
+    }
+}
