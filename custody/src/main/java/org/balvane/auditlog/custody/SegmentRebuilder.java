@@ -55,9 +55,9 @@ public final class SegmentRebuilder {
         state = LedgerState.createGenesis(chain, shard);
     }
 
-    /** Writes segments below {@code output}, in the layout of an archive. Returns why a shard's later ranges could not be rebuilt. */
-    public static List<String> rebuildSegments(ConfigurationChain chain, List<Path> dataDirectories, Path output)
-            throws IOException {
+    /** Writes segments below {@code output}, in the layout of an archive. Returns, by shard, why the later ranges could not be rebuilt. */
+    public static Map<Integer, String> rebuildSegments(
+            ConfigurationChain chain, List<Path> dataDirectories, Path output) throws IOException {
         SortedMap<Integer, List<CodedDirectory>> directoriesByShard = new TreeMap<>();
         for (Path path : dataDirectories) {
             CodedDirectory directory = new CodedDirectory(path);
@@ -68,12 +68,12 @@ public final class SegmentRebuilder {
                         .add(directory);
             }
         }
-        List<String> problems = new ArrayList<>();
+        Map<Integer, String> problems = new TreeMap<>();
         for (Map.Entry<Integer, List<CodedDirectory>> shard : directoriesByShard.entrySet()) {
             try {
                 new SegmentRebuilder(chain, shard.getKey(), shard.getValue(), output).rebuildShard();
             } catch (HistoryUnavailableException | VerificationException | FormatException e) {
-                problems.add("shard " + shard.getKey() + ": " + e.getMessage());
+                problems.put(shard.getKey(), String.valueOf(e.getMessage()));
             }
         }
         return problems;

@@ -288,11 +288,10 @@ class CodedHistoryTest {
                         .problem())
                 .contains("000000001.range is damaged");
         assertThat(SegmentRebuilder.rebuildSegments(
-                        shard.cluster.chain,
-                        List.of(shard.getDirectory(0), shard.getDirectory(2), shard.getDirectory(3)),
-                        Files.createTempDirectory(directory, "rebuilt")))
-                .singleElement()
-                .asString()
+                                shard.cluster.chain,
+                                List.of(shard.getDirectory(0), shard.getDirectory(2), shard.getDirectory(3)),
+                                Files.createTempDirectory(directory, "rebuilt"))
+                        .get(0))
                 .contains("range 1", "2 intact fragments");
     }
 

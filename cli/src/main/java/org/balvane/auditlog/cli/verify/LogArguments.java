@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -73,7 +73,7 @@ final class LogArguments {
             description = "Data directories, archives, or directories that hold them. All copies are compared.")
     private List<Path> paths;
 
-    private List<String> rebuildProblems = List.of();
+    private Map<Integer, String> rebuildProblems = Map.of();
 
     record JsonReport(
             int version,
@@ -137,9 +137,9 @@ final class LogArguments {
                     + switch (first.kind()) {
                         case PRUNED -> "; add the archive's path, or --allow-pruned";
                         case CODED ->
-                            rebuildProblems.stream()
-                                            .map(problem -> "; " + problem)
-                                            .collect(Collectors.joining())
+                            (rebuildProblems.containsKey(first.shard())
+                                            ? "; " + rebuildProblems.get(first.shard())
+                                            : "")
                                     + "; add other members' data directories, or --allow-pruned";
                         default -> "";
                     });
