@@ -178,6 +178,16 @@ final class LookupMatchingTest extends ClientTestBase {
     }
 
     @Test
+    void anEventWhoseEncodedDetailHasTheKeyIsAnOmission() throws Exception {
+        addRecords(
+                "ehr",
+                "{\"resourceType\":\"AuditEvent\",\"entity\":[{\"detail\":[{\"valueBase64Binary\":\"%s\"}]}]}"
+                        .formatted(Bytes.fromUtf8("read Patient/90013").toBase64()));
+
+        assertIncomplete(createQuery("Patient/90013"), Kind.NOT_INDEXED);
+    }
+
+    @Test
     void refusesAnUnknownMember() {
         assertThatThrownBy(() -> runLookup(createQuery(PATIENT).withMembers("mercy")))
                 .hasMessageContaining("'mercy'; expected a number below 4 or one of member-0");

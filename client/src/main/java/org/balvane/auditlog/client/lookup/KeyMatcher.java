@@ -181,7 +181,7 @@ final class KeyMatcher {
             // The query states another system, so the text of this identifier is no reason for doubt.
             return null;
         }
-        String text = KeyText.decodeEventText(data);
+        String text = KeyText.decodeText(data) + "\n" + KeyText.decodeText(Bytes.fromUtf8(event.decodedText()));
         return keyTexts.stream().anyMatch(keyText -> keyText.occursAsWord(text))
                 ? new Caveat(Kind.NOT_INDEXED, null, "", event.time(), data)
                 : null;

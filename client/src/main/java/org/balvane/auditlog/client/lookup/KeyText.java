@@ -1,19 +1,12 @@
 package org.balvane.auditlog.client.lookup;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Base64;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 
 /** Finds a key in the text of a record. An occurrence is never a match, because the text does not say what it names. */
 final class KeyText {
     private static final Pattern FHIR_BASE = Pattern.compile("^https?://.*/(?=[A-Z][A-Za-z]+/[^/]+$)");
-
-    private static final Pattern ENCODED_QUERY = Pattern.compile(
-            "(?:\"query\"\\s*+:\\s*+\"|<(?:[\\w.-]++:)?ParticipantObjectQuery>)((?:[\\w+/\\s-]++|\\\\[nr])++)");
-
-    private static final Pattern URL_ESCAPE = Pattern.compile("%(\\p{XDigit}{2})");
 
     /** Empty unless the key is an identifier with a system. A record states that apart from the value. */
     private final String system;
@@ -30,26 +23,6 @@ final class KeyText {
     /** Returns one character for each byte of {@code data}, without JSON's optional escape of a slash. */
     static String decodeText(Bytes data) {
         return new String(data.array(), data.offset(), data.length(), StandardCharsets.ISO_8859_1).replace("\\/", "/");
-    }
-
-    /** Returns the {@link #decodeText} of an audit event, followed by that of each query in it without base64 and URL encoding. */
-    static String decodeEventText(Bytes data) {
-        String text = decodeText(data);
-        StringBuilder decoded = new StringBuilder(text);
-        ENCODED_QUERY.matcher(text).results().forEach(query -> {
-            String digits = query.group(1)
-                    .replaceAll("\\\\[nr]|\\s", "")
-                    .replace('-', '+')
-                    .replace('_', '/');
-            // A last single digit encodes no byte.
-            byte[] bytes = Base64.getDecoder().decode(digits.length() % 4 == 1 ? digits + "A" : digits);
-            decoded.append(' ')
-                    .append(URL_ESCAPE
-                            .matcher(decodeText(Bytes.wrap(bytes)))
-                            .replaceAll(escape -> Matcher.quoteReplacement(
-                                    Character.toString(Integer.parseInt(escape.group(1), 16)))));
-        });
-        return decoded.toString();
     }
 
     /** Returns whether {@code text} has the key other than inside a longer word or number. */
