@@ -48,6 +48,16 @@ JVMs on 4 shared cores of a machine with a load of about 60.
 Wrong guess: that size samples always see a truncation. `LogrotateIT` first refilled each file with the same lines a few milliseconds after `copytruncate` and `compress`, and lost them in one of two runs, with a
 `not_watching` gap entry. Nothing tells that from growth, so it is a documented limit, and the test waits for the gateway to see each truncation.
 
+## An independent test
+
+Another model tried 23 other cases.
+
+| Find | Result |
+|---|---|
+| `ward-2.log` of a second writer took the truncation of `ward.log`, and lost its equal lines | Any insertion counted as a rotated name. Before an extension, only `.N` and a date do now, and a copy must have had its last write before the truncation was seen |
+| A date of birth at `T00:00:00` counted as a timestamp | Midnight does not. Another date in a record still does, which is a documented limit |
+| `renamecopy`, and the stack trace at the end of an rsync snapshot, were repeated silently | They get `possible_duplicate`. Inheriting from a deleted file was rejected: after a downtime, `create` with `compress` leaves the same names and times |
+
 ## Two limits, checked
 
 **A record that is appended, truncated away and overwritten between two size samples.** inotify merges equal consecutive events and has no event for a truncation, and the times and bytes afterwards equal those of one

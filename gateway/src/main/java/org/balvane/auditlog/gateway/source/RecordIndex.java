@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Its value starts with the id of the cursor that read it last. Reads miss the rows since the last {@link Spool#flush}.
  */
 final class RecordIndex {
-    /** A date with a time of day, or a labelled Unix time. A time of day alone recurs daily, and a bare number may be a person's id. */
+    /** A date with a time of day, or a labelled Unix time. A time of day alone recurs daily, midnight may be a date of birth, and a bare number a person's id. */
     private static final Pattern TIMESTAMP = Pattern.compile(
-            "(?<![\\d.])(?:\\d{1,4}[-/.](?:\\d\\d?|MONTH)[-/.]\\d{1,4}|MONTH {1,2}\\d\\d?(?:,? \\d{4})?|\\d\\d? MONTH \\d{4})[T :_]\\d\\d?:\\d\\d:\\d\\d"
+            "(?<![\\d.])(?:\\d{1,4}[-/.](?:\\d\\d?|MONTH)[-/.]\\d{1,4}|MONTH {1,2}\\d\\d?(?:,? \\d{4})?|\\d\\d? MONTH \\d{4})[T :_](?!0?0:00:00)\\d\\d?:\\d\\d:\\d\\d"
                             .replace("MONTH", "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)")
                     + "|\\b(?:time|timestamp|ts|audit)\"?[=:(] ?\"?1\\d{9}");
 

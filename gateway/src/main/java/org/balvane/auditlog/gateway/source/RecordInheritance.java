@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.source.FileCursor.Origin;
@@ -68,7 +69,7 @@ final class RecordInheritance {
         return true;
     }
 
-    /** A copy has the name of its original with an insertion, and is younger. A renamed file is older than its successor. */
+    /** A copy has the name of its original with a rotation number or date, and is younger. A renamed file is older than its successor. */
     private static boolean mayBeRotatedFrom(FileCursor copy, FileCursor original) {
         return original.inode != copy.inode
                 && original.birthNanos <= copy.birthNanos
@@ -77,7 +78,8 @@ final class RecordInheritance {
 
     private static boolean precedesTruncation(FollowedFile copy, FollowedFile truncated) {
         FileCursor original = truncated.getCursor();
-        return original.state == FileCursor.State.REWRITTEN && original.timeMillis >= copy.getCreatedMillis();
+        return original.state == FileCursor.State.REWRITTEN
+                && original.timeMillis >= Math.max(copy.getCreatedMillis(), copy.getLastWriteMillis());
     }
 
     private boolean hasLongerCopy(FollowedFile truncated, List<FollowedFile> files) {
@@ -138,10 +140,26 @@ final class RecordInheritance {
             cursor.origin = Origin.EXCERPT;
             decidedEnd = cursor.size;
         } else if (!repetition.isAtEnd() || repetition.prefix().end() > cursor.offset) {
+            if (mayBeCopied(repetition, files)) {
+                submitDuplicateGap(
+                        "its records up to byte " + repetition.prefix().end() + " equal saved ones");
+            }
             cursor.origin = Origin.OWN;
             decidedEnd = repetition.prefix().end();
         }
         return true;
+    }
+
+    /** Returns whether records without a timestamp follow inherited ones, or are all of a file of another name that is gone. */
+    private boolean mayBeCopied(RecordIndex.Repetition repetition, List<FollowedFile> files) {
+        Stream<FileCursor> goneFiles = files.stream()
+                .filter(other -> !other.isListed())
+                .map(FollowedFile::getCursor)
+                .filter(other -> other.inode != cursor.inode && !other.name.equals(cursor.name));
+        return repetition.prefix().end() > cursor.offset
+                && (cursor.origin == Origin.COPY
+                        || (cursor.origin == Origin.UNDECIDED
+                                && goneFiles.anyMatch(other -> isEndOf(other, repetition.prefix()))));
     }
 
     private boolean isEndOf(FileCursor other, FilePrefix prefix) {
@@ -162,10 +180,14 @@ final class RecordInheritance {
                 || !index.hasRecord(next, content.computeFingerprint(next))) {
             return false;
         }
-        SourceBatch batch = file.createBatch();
-        file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "line " + next.line() + " equals a saved record");
-        batch.submit();
+        submitDuplicateGap("line " + next.line() + " equals a saved record");
         return true;
+    }
+
+    private void submitDuplicateGap(String detail) throws InterruptedException {
+        SourceBatch batch = file.createBatch();
+        file.addGap(batch, Cause.POSSIBLE_DUPLICATE, detail);
+        batch.submit();
     }
 
     private SourceBatch inheritRecords(long end, String description) {

@@ -28,6 +28,10 @@ public final class SourceDirectory {
     /** A rotation number or date, as in app.log.1, app.log-20270108 or app.log20270108. */
     private static final Pattern ROTATION_SUFFIX = Pattern.compile("([._-][0-9]|[0-9]{8})[0-9._-]*");
 
+    /** What logrotate's {@code extension} puts before an extension. The -2 of ward-2.log is more likely another writer's. */
+    private static final Pattern ROTATION_INFIX =
+            Pattern.compile("\\.[0-9]+|[._-]?[0-9]{4}-?[0-9]{2}-?[0-9]{2}[0-9T._-]*");
+
     /** The types whose files another host can change without an inotify event. */
     private static final Pattern NETWORK_FILE_SYSTEM = Pattern.compile(
             "nfs4?|cifs|smb3|9p|virtiofs|vboxsf|afs|ceph|glusterfs|lustre|gpfs|beegfs|gfs2|ocfs2|fuse(\\.(?!fuse-overlayfs).*)?");
@@ -112,13 +116,18 @@ public final class SourceDirectory {
                         && pattern.matches(Path.of(name.substring(0, length))));
     }
 
-    /** Returns whether {@code name} is {@code original} with an insertion at its end or before an extension: app.log.1 or app-1.log. */
+    /** Returns whether a rotation can give {@code name} to a copy of {@code original}, as app.log.1, app.1.log or app-20270108.log. */
     static boolean isDerivedName(String name, String original) {
-        return name.length() > original.length()
-                && IntStream.rangeClosed(1, original.length())
-                        .anyMatch(index -> (index == original.length() || original.charAt(index) == '.')
-                                && name.regionMatches(0, original, 0, index)
-                                && name.endsWith(original.substring(index)));
+        int stemLength = original.lastIndexOf('.');
+        int insertionLength = name.length() - original.length();
+        return insertionLength > 0
+                && (name.startsWith(original)
+                        || (stemLength > 0
+                                && name.regionMatches(0, original, 0, stemLength)
+                                && name.endsWith(original.substring(stemLength))
+                                && ROTATION_INFIX
+                                        .matcher(name.substring(stemLength, stemLength + insertionLength))
+                                        .matches()));
     }
 
     Path getPath() {

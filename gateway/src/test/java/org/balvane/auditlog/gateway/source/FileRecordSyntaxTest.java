@@ -19,6 +19,7 @@ final class FileRecordSyntaxTest {
             {"time":1799400000000}                   | true
             02:00:00 nightly export                  | false
             born 1970-01-08                          | false
+            {"born":"1970-01-08T00:00:00"}           | false
             npi=1234567890                           | false
             10.0.0.5 02:00:00 nightly export         | false
             """)

@@ -39,7 +39,15 @@ final class SourceDirectoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"app.log.1, true", "app-20270108.log, true", "app.log, false", "web.log.1, false", "my-app.log, false"})
+    @CsvSource({
+        "app.log.1, true",
+        "app-20270108.log, true",
+        "app.log, false",
+        "web.log.1, false",
+        "my-app.log, false",
+        "app.1.log, true",
+        "app-2.log, false"
+    })
     void recognizesTheNameOfACopy(String name, boolean isExpected) {
         assertThat(SourceDirectory.isDerivedName(name, "app.log")).isEqualTo(isExpected);
     }

@@ -336,6 +336,28 @@ class AmbiguousFilesIT {
     }
 
     @Test
+    void reportsTheRecordsAfterTheLastTimestampOfACopy() throws Exception {
+        List<String> records = concatenateLists(createTimedRecords("failed", 1), List.of("  at frame"));
+        FollowedSource source = saveFile("lines", records);
+
+        replaceFile(source, records);
+
+        gateway.expectSource(
+                source, concatenateLists(records, List.of("  at frame")), "assumed_duplicate", "possible_duplicate");
+    }
+
+    @Test
+    void reportsAFileThatEqualsADeletedOne() throws Exception {
+        List<String> records = createRecords("moved", 3);
+        FollowedSource source = saveFile("lines", records);
+
+        Files.delete(source.getFile("a.log"));
+        source.appendLines("a.log.1", records);
+
+        gateway.expectSource(source, concatenateLists(records, records), "possible_duplicate");
+    }
+
+    @Test
     void savesEachElementOfAnOpenJsonArrayOnce() throws Exception {
         FollowedSource source = pool.takeSource("jsonlog");
         List<String> records = List.of("{\"id\": 0}", "{\"id\": 1}", "{\"id\": 2}");
