@@ -18,7 +18,7 @@ public final class ConfigurationChanges {
     /** Returns one line per change. Both configurations have the same member count and shard count. */
     public static List<String> describe(Configuration previous, Configuration next) {
         List<String> changes = new ArrayList<>();
-        for (int member = 0; member < next.getMemberCount(); member++) {
+        for (int member = 0; member < next.getSlotCount(); member++) {
             Member before = previous.members().get(member);
             Member after = next.members().get(member);
             String prefix = "member " + member + " (" + before.name() + "): ";

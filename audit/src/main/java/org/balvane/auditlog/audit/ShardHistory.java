@@ -57,7 +57,7 @@ final class ShardHistory {
         if (!summary.eligible().equals(parent.summary().eligible())
                 || !summary.banned().equals(parent.summary().banned())) {
             MemberSet excluded = MemberSet.ofAll(
-                            state.getConfigurations().getNewest().getMemberCount())
+                            state.getConfigurations().getNewest().getSlotCount())
                     .subtract(summary.eligible());
             eligibilityChanges.put(
                     height,

@@ -194,7 +194,7 @@ public final class ClientConfig {
             case Identity.Client client -> client.id().member();
             case Identity.Operator operator -> operator.member();
             default ->
-                Math.floorMod(identity.hashCode(), configurations.getNewest().getMemberCount());
+                Math.floorMod(identity.hashCode(), configurations.getNewest().getSlotCount());
         };
     }
 

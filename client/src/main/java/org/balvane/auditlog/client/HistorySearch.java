@@ -12,7 +12,7 @@ final class HistorySearch {
 
     HistorySearch(ShardContext shard) {
         this.shard = shard;
-        untriedMembers = MemberSet.ofAll(shard.getMemberCount());
+        untriedMembers = shard.getVoters();
     }
 
     MemberSet getLackingMembers() {
@@ -33,7 +33,7 @@ final class HistorySearch {
         if (untriedMembers.size() > 0) {
             return;
         }
-        untriedMembers = MemberSet.ofAll(shard.getMemberCount()).subtract(lackingMembers);
+        untriedMembers = shard.getVoters().subtract(lackingMembers);
         if (untriedMembers.size() <= shard.getFaultLimit()) {
             throw new PrunedException("no node of shard " + shard.getShard() + " serves that part of the log"
                     + (untriedMembers.size() == 0 ? "" : ", though members " + untriedMembers + " gave no valid answer")

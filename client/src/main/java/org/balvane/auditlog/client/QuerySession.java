@@ -40,7 +40,7 @@ final class QuerySession implements AutoCloseable {
 
     QuerySession(ShardContext shard, @Nullable Integer onlyMember) {
         if (onlyMember != null) {
-            FormatException.checkRange("member", onlyMember, 0, shard.getMemberCount() - 1);
+            FormatException.checkRange("member", onlyMember, 0, shard.getSlotCount() - 1);
         }
         this.shard = shard;
         this.onlyMember = onlyMember;
@@ -156,11 +156,11 @@ final class QuerySession implements AutoCloseable {
     private void replaceSlowNode() throws InterruptedException {
         prefersOtherNode = false;
         resetProgress();
-        if (connection == null || shard.getMemberCount() == 1) {
+        if (connection == null) {
             return;
         }
         slowMembers = slowMembers.with(connection.getMember());
-        if (slowMembers.size() == shard.getMemberCount()) {
+        if (slowMembers.size() == shard.getVoters().size()) {
             slowMembers = MemberSet.EMPTY.with(connection.getMember());
         }
         CompletableFuture<NodeConnection> opening = shard.getSelector().connectToOther(slowMembers);

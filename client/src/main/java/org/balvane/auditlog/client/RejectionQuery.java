@@ -19,13 +19,13 @@ final class RejectionQuery {
         Runnable finish = () -> result.complete(Collections.frequency(outcomes, true));
         Consumer<Boolean> recordOutcome = isRejected -> {
             outcomes.add(isRejected);
-            if (outcomes.size() == shard.getMemberCount()) {
+            if (outcomes.size() == shard.getVoters().size()) {
                 finish.run();
             }
         };
         return shard.startQuery(result, () -> {
             shard.schedule(shard.getTimeoutMillis(), finish);
-            for (int member = 0; member < shard.getMemberCount(); member++) {
+            for (int member : shard.getVoters()) {
                 shard.handle(
                         shard.callOnce(member, new Request.GetStatus(), NodeStatus.class),
                         _ -> recordOutcome.accept(false),

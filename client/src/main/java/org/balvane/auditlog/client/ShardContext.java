@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.api.Request;
@@ -37,7 +38,7 @@ final class ShardContext {
     private volatile boolean isClosed;
     private volatile int lastAppendMember = -1;
 
-    /** Supplies the member and shard counts, which never change. */
+    /** Supplies the shard count, which never changes. */
     private final Configuration genesis;
 
     ShardContext(
@@ -53,7 +54,8 @@ final class ShardContext {
         this.verified = verified;
         this.endpoint = endpoint;
         this.genesis = verified.getConfigurations().getConfiguration(0);
-        this.selector = new NodeSelector(this, homeMember, genesis.getMemberCount());
+        this.selector = new NodeSelector(
+                this, homeMember, verified.getConfigurations().getNewest().getSlotCount());
     }
 
     HeaderChain getHeaderChain() {
@@ -68,12 +70,16 @@ final class ShardContext {
         return verified.getConfigurations().getOrigin(shard);
     }
 
-    int getMemberCount() {
-        return genesis.getMemberCount();
+    int getSlotCount() {
+        return verified.getConfigurations().getNewest().getSlotCount();
+    }
+
+    MemberSet getVoters() {
+        return verified.getConfigurations().getNewest().getVoters();
     }
 
     int getFaultLimit() {
-        return genesis.getFaultLimit();
+        return verified.getConfigurations().getNewest().getFaultLimit();
     }
 
     int computeShard(Bytes key) {

@@ -68,7 +68,7 @@ final class StatusQuery {
 
     private void askNodes() {
         shard.schedule(shard.getTimeoutMillis(), this::finish);
-        for (int member : MemberSet.ofAll(shard.getMemberCount())) {
+        for (int member : MemberSet.ofAll(shard.getSlotCount())) {
             shard.handle(
                     shard.connect(member)
                             .thenCompose(
@@ -100,7 +100,7 @@ final class StatusQuery {
 
     private void recordAnswer(int member, Answer answer) {
         NodeStatus status = answer.status();
-        if (status.standings().size() != shard.getMemberCount() || status.leader() >= shard.getMemberCount()) {
+        if (status.standings().size() != shard.getSlotCount() || status.leader() >= shard.getSlotCount()) {
             recordError(member, new VerificationException("the status does not describe this cluster's members"));
             return;
         }
@@ -122,7 +122,7 @@ final class StatusQuery {
     }
 
     private void finishIfComplete() {
-        if (answers.size() + errors.size() == shard.getMemberCount()) {
+        if (answers.size() + errors.size() == shard.getSlotCount()) {
             finish();
         }
     }
@@ -132,7 +132,7 @@ final class StatusQuery {
             return;
         }
         isFinished = true;
-        if (answers.size() < shard.getMemberCount()
+        if (answers.size() < shard.getSlotCount()
                 && shard.getVerified().getConfigurations().getEpoch() > configuration.epoch()) {
             // The missing nodes were asked at the addresses, and under the authorities, of an earlier epoch.
             new StatusQuery(shard, result).askNodes();
@@ -160,7 +160,7 @@ final class StatusQuery {
                 isAvailable,
                 configuration.getQuorum(),
                 countToleratedFailures(isAvailable, coverage),
-                IntStream.range(0, shard.getMemberCount())
+                IntStream.range(0, shard.getSlotCount())
                         .mapToObj(member -> describeNode(member, leader, newest, coverage))
                         .toList(),
                 mergeTermEnds(term),

@@ -108,10 +108,6 @@ public record Configuration(
         return MemberSet.ofAll(members.size()).subtract(extension.learners()).subtract(extension.retired());
     }
 
-    public int getMemberCount() {
-        return members.size();
-    }
-
     /** Returns the bound of the member numbers, which also covers learners and retired members. No threshold may depend on it. */
     public int getSlotCount() {
         return members.size();

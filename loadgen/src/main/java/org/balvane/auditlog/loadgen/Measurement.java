@@ -42,7 +42,7 @@ public record Measurement(
     public RunResult run(Workload workload, @Nullable HistoryWriter history)
             throws IOException, InterruptedException, ExecutionException {
         Configuration configuration = observer.getConfigurations().getNewest();
-        Tallies tallies = new Tallies(configuration.shardCount(), configuration.getMemberCount(), duration);
+        Tallies tallies = new Tallies(configuration.shardCount(), configuration.getSlotCount(), duration);
         LoadGenerator generator = new LoadGenerator(target, tallies, history);
         // A node's first scrape loads classes, which must not count as the cost of the load.
         var _ = new UsageMeter(cluster);

@@ -38,7 +38,7 @@ final class NodeFiles {
         dataDirectory = settingsFile.resolveSibling(settings.dataDirectory());
         savedConfigurations = GenesisFile.read(genesisFile);
         Configuration newest = savedConfigurations.getNewest();
-        FormatException.checkRange(settingsFile + ": member", settings.member(), 0, newest.getMemberCount() - 1);
+        FormatException.checkRange(settingsFile + ": member", settings.member(), 0, newest.getSlotCount() - 1);
         FormatException.checkRange(settingsFile + ": shard", settings.shard(), 0, newest.shardCount() - 1);
 
         Path keyDirectory = settingsFile.resolveSibling(settings.signingKeyDirectory());

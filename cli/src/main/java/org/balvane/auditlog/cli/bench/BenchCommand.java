@@ -108,7 +108,7 @@ public final class BenchCommand implements Callable<Integer> {
         LocalCluster cluster = LocalCluster.open(path, LaunchHooks.NONE);
         ClusterDirectory directory = cluster.getDirectory();
         ConfigurationChain chain = GenesisFile.read(directory.getGenesisFile());
-        int memberCount = chain.getNewest().getMemberCount();
+        int memberCount = chain.getNewest().getSlotCount();
         MemberSet all = MemberSet.ofAll(memberCount);
         MemberSet senders = memberList == null ? all : parseMembers(memberList, memberCount);
         List<Integer> shards = selectShards(chain.getNewest().shardCount());

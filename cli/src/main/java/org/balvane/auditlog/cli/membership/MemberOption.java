@@ -28,7 +28,7 @@ public final class MemberOption {
     /** Returns the number of the member whose admin key, current or replaced, the directory holds. */
     public int findNumber(Configuration configuration) throws IOException {
         Set<PublicKey> keys = getDirectory().readAdminKeys().keySet();
-        return IntStream.range(0, configuration.getMemberCount())
+        return IntStream.range(0, configuration.getSlotCount())
                 .filter(member ->
                         keys.contains(configuration.members().get(member).adminKey()))
                 .findFirst()

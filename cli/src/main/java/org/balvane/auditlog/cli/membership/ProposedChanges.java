@@ -133,7 +133,7 @@ final class ProposedChanges {
         }
         return new MemberItem(
                 FormatException.checkRange(
-                        option + " member", Long.parseLong(matcher.group(1)), 0, current.getMemberCount() - 1),
+                        option + " member", Long.parseLong(matcher.group(1)), 0, current.getSlotCount() - 1),
                 FormatException.checkRange(option + " second number", Long.parseLong(matcher.group(2)), 0, maxNumber));
     }
 }

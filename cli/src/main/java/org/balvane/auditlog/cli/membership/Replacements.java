@@ -22,12 +22,12 @@ record Replacements(MemberSet members, boolean hasHistoryPolicy) {
     /** Throws if the members that remain are no quorum. */
     static Replacements checkSuccessor(Configuration current, Configuration successor) {
         MemberSet members = MemberSet.select(
-                current.getMemberCount(),
+                current.getSlotCount(),
                 member -> successor
                         .members()
                         .get(member)
                         .isReplacementOf(current.members().get(member)));
-        int maxCount = current.getMemberCount() - current.getQuorum();
+        int maxCount = current.getVoterCount() - current.getQuorum();
         if (members.size() > maxCount) {
             throw new FormatException("the proposal replaces " + members.size() + " members; expected at most "
                     + maxCount + ", because new nodes recover from a quorum of intact disks");

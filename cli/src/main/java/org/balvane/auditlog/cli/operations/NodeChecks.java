@@ -35,7 +35,7 @@ final class NodeChecks {
         this.settings = NodeSettings.read(file);
         this.chain = GenesisFile.read(file.resolveSibling(settings.genesisFile()));
         FormatException.checkRange(
-                file + ": member", settings.member(), 0, chain.getNewest().getMemberCount() - 1);
+                file + ": member", settings.member(), 0, chain.getNewest().getSlotCount() - 1);
         FormatException.checkRange(
                 file + ": shard", settings.shard(), 0, chain.getNewest().shardCount() - 1);
     }

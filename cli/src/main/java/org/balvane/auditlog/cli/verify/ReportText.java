@@ -30,7 +30,7 @@ final class ReportText {
     static String formatDetails(AuditReport report) {
         ConfigurationChain chain = report.chain();
         List<String> lines = new ArrayList<>();
-        lines.add("genesis " + chain.getGenesisHash() + ": " + chain.getNewest().getMemberCount() + " members, "
+        lines.add("genesis " + chain.getGenesisHash() + ": " + chain.getNewest().getVoterCount() + " members, "
                 + chain.getNewest().shardCount() + " shards");
         for (SignedConfiguration signed : chain.getSuccessors()) {
             Configuration next = signed.configuration();

@@ -15,7 +15,7 @@ record MemberNames(ConfigurationChain chain) {
         for (int epoch = 0; epoch <= chain.getEpoch(); epoch++) {
             chain.getConfiguration(epoch).members().forEach(member -> names.add(member.name()));
         }
-        int memberCount = chain.getNewest().getMemberCount();
+        int memberCount = chain.getNewest().getSlotCount();
         List<String> numbers =
                 IntStream.range(0, memberCount).mapToObj(Integer::toString).toList();
         for (String member : namesOrNumbers) {

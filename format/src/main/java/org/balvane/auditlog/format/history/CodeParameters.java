@@ -24,7 +24,7 @@ public record CodeParameters(int memberCount, int dataCount) implements Encodabl
     /** Of any quorum, {@code q - f} members are honest. */
     public static CodeParameters of(Configuration configuration) {
         return new CodeParameters(
-                configuration.getMemberCount(), configuration.getQuorum() - configuration.getFaultLimit());
+                configuration.getSlotCount(), configuration.getQuorum() - configuration.getFaultLimit());
     }
 
     /** Returns how many members must sign a custody certificate. Those beyond a quorum are the margin for lost disks. */

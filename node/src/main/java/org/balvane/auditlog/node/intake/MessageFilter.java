@@ -50,7 +50,7 @@ public final class MessageFilter {
         this.getLeader = getLeader;
         this.maxChunkLength =
                 TaggedCodec.SHORT_MESSAGE_BYTES + Limits.MAX_PAYLOAD_BYTES / (configuration.getFaultLimit() + 1);
-        this.openRequestCounts = new int[EXCHANGES.size()][configuration.getMemberCount()];
+        this.openRequestCounts = new int[EXCHANGES.size()][Limits.MAX_MEMBER_COUNT];
     }
 
     /** Returns whether a long message of {@code type} belongs in the {@link BackgroundDecoder}. */

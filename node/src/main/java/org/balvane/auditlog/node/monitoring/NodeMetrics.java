@@ -153,7 +153,7 @@ public final class NodeMetrics {
                 .set((double) state.getHeader().height());
         getGauge("tree_size", "Checkpointed entries in the log")
                 .set((double) state.getHeader().treeSize());
-        for (int member = 0; member < state.getConfigurations().getNewest().getMemberCount(); member++) {
+        for (int member = 0; member < state.getConfigurations().getNewest().getSlotCount(); member++) {
             Standing standing = state.getStanding(member);
             setMemberGauge("member_score", "A member's score, 0 to 100", member, standing.score());
             setMemberGauge("member_eligible", "1 if a member may lead", member, standing.eligible() ? 1 : 0);

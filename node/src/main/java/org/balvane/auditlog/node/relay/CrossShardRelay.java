@@ -171,7 +171,7 @@ public final class CrossShardRelay {
             sibling.due = header;
         }
         int rank = Math.floorMod(
-                member - leader, host.getConfigurations().getNewest().getMemberCount());
+                member - leader, host.getConfigurations().getNewest().getSlotCount());
         // Only a follower that has offered an anchor suspects a leader that omits it, and a deposal needs a quorum.
         int groupIndex = Integer.SIZE - Integer.numberOfLeadingZeros(rank);
         if (++sibling.unanchoredRoundCount >= ANCHOR_ROUND_COUNT + groupIndex * FOLLOWER_ROUND_COUNT) {

@@ -118,7 +118,7 @@ public final class ReplicaAdapter implements ServedReplica {
                 status.leader(),
                 status.reachablePeers(),
                 getCheckpoint(),
-                IntStream.range(0, state.getConfigurations().getNewest().getMemberCount())
+                IntStream.range(0, state.getConfigurations().getNewest().getSlotCount())
                         .mapToObj(state::getStanding)
                         .map(standing -> new NodeStatus.Standing(
                                 standing.score(),

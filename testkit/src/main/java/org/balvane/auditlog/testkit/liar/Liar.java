@@ -63,7 +63,7 @@ final class Liar {
         this.adminKey = adminKey;
         this.random = random;
         self = config.member();
-        memberCount = config.genesis().getNewest().getMemberCount();
+        memberCount = config.genesis().getNewest().getSlotCount();
         origin = config.genesis().getOrigin(config.shard());
         others = MemberSet.ofAll(memberCount).without(self);
         honestMembers = others;

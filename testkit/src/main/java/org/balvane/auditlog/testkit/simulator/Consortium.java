@@ -113,7 +113,7 @@ public final class Consortium {
         Configuration next = createRotation(rotated);
         Bytes message = next.getSignedMessage();
         MemberSignatures signatures = new MemberSignatures(
-                MemberSet.ofAll(next.getMemberCount()),
+                MemberSet.ofAll(next.getSlotCount()),
                 adminKeys.stream().map(key -> key.sign(message)).toList());
         try {
             newest = newest.extend(new SignedConfiguration(next, signatures));

@@ -64,7 +64,7 @@ final class Readers {
             ClientConfig config = ClientConfig.read(clientFile);
             int node = onlyHomeNode
                     ? config.getHomeMember()
-                    : random.nextInt(config.getConfigurations().getNewest().getMemberCount());
+                    : random.nextInt(config.getConfigurations().getNewest().getSlotCount());
             long knownSize = getTreeSize(receipt);
             // A reader without a receipt does not know where the tail is.
             boolean readsTail = receipt != null && random.nextInt(4) > 0;
