@@ -2,6 +2,7 @@ package org.balvane.auditlog.custody;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
@@ -53,6 +54,13 @@ final class CodedRanges implements CodedHistory {
     }
 
     @Override
+    public List<SegmentRange> listDamagedRanges() {
+        return store.getSuspects().values().stream()
+                .map(CodedRanges::toSegmentRange)
+                .toList();
+    }
+
+    @Override
     public <T> T query(long height, HistorySection.Query<T> query) {
         try {
             return query.run(new Section(store.getCatalog().findByHeight(height)));
@@ -60,6 +68,10 @@ final class CodedRanges implements CodedHistory {
             throw new HistoryUnavailableException(
                     HistoryUnavailableException.Reason.DAMAGED, "cannot read the coded height " + height + ": " + e);
         }
+    }
+
+    private static SegmentRange toSegmentRange(RangeDescriptor range) {
+        return new SegmentRange(range.firstHeight(), range.lastHeight(), range.firstIndex(), range.endIndex());
     }
 
     /** Only blocks, the low subtrees and the position of a sequence number need other members' fragments. */
@@ -74,7 +86,7 @@ final class CodedRanges implements CodedHistory {
 
         @Override
         public SegmentRange getRange() {
-            return new SegmentRange(range.firstHeight(), range.lastHeight(), range.firstIndex(), range.endIndex());
+            return toSegmentRange(range);
         }
 
         @Override

@@ -112,8 +112,8 @@ final class Custodian {
     /** Takes the suspects in turn, so that one that cannot be repaired holds up no other. */
     private void repairNextSuspect(LedgerState state) throws IOException, VerificationException, InterruptedException {
         lastRepairNumber = Objects.requireNonNullElse(
-                store.getSuspects().higher(lastRepairNumber),
-                store.getSuspects().first());
+                store.getSuspects().higherKey(lastRepairNumber),
+                store.getSuspects().firstKey());
         Custody custody = store.getCatalog().read(lastRepairNumber);
         if (!store.scrub(custody, _ -> {})) {
             restoreFile(custody, state);

@@ -5,9 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.history.Custody;
@@ -31,8 +31,8 @@ public final class RangeStore {
     private final CustodyCatalog catalog;
     private final Consumer<String> onDamage;
 
-    /** The numbers of the held ranges in whose files a read failed. */
-    private final NavigableSet<Long> suspects = new ConcurrentSkipListSet<>();
+    /** The held ranges in whose files a read failed, by number. */
+    private final NavigableMap<Long, RangeDescriptor> suspects = new ConcurrentSkipListMap<>();
 
     private volatile LruCache<Custody, RangeFile> files = new LruCache<>(CACHED_FILE_COUNT);
     private volatile @Nullable RangeDescriptor lastHeld;
@@ -71,7 +71,7 @@ public final class RangeStore {
         return last == null ? 0 : last.number() + 1;
     }
 
-    NavigableSet<Long> getSuspects() {
+    NavigableMap<Long, RangeDescriptor> getSuspects() {
         return suspects;
     }
 
@@ -144,7 +144,9 @@ public final class RangeStore {
     private HistoryUnavailableException reportDamage(Custody custody, Exception cause) {
         long number = custody.range().number();
         String description = "cannot read " + layout.getRangeFile(number) + ": " + cause;
-        if (!Thread.currentThread().isInterrupted() && suspects.size() < MAX_SUSPECT_COUNT && suspects.add(number)) {
+        if (!Thread.currentThread().isInterrupted()
+                && suspects.size() < MAX_SUSPECT_COUNT
+                && suspects.putIfAbsent(number, custody.range()) == null) {
             onDamage.accept(description);
         }
         return new HistoryUnavailableException(HistoryUnavailableException.Reason.DAMAGED, description);

@@ -23,6 +23,7 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -192,8 +193,12 @@ class CodedHistoryTest {
         }
         Files.copy(getRangeFile(1, 1), getRangeFile(0, 1), StandardCopyOption.REPLACE_EXISTING);
         assertThat(node.store.scrub(custody, _ -> {})).isFalse();
+        node.log.getMaintenance().findGaps();
+        assertThat(node.log.getMaintenance().listMissingRanges())
+                .containsExactly(new HistoryMaintenance.MissingRange(
+                        custody.range().firstHeight(), custody.range().lastHeight(), false));
         shard.runRound();
-        assertThat(node.store.getSuspects()).isEmpty();
+        assertThat(node.log.getMaintenance().listMissingRanges()).isEmpty();
         assertThat(node.damageReports).hasSize(7);
         assertBlocksReadBack(0);
     }

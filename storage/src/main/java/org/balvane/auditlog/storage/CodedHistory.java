@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import java.util.List;
+
 /** The prefix of the log that is erasure-coded over the members. Its segments may be absent. Thread-safe. */
 public interface CodedHistory {
     CodedHistory NONE = new CodedHistory() {
@@ -14,6 +16,11 @@ public interface CodedHistory {
         }
 
         @Override
+        public List<SegmentRange> listDamagedRanges() {
+            return List.of();
+        }
+
+        @Override
         public <T> T query(long height, HistorySection.Query<T> query) {
             throw new IllegalArgumentException("height is " + height + "; no height is coded");
         }
@@ -24,6 +31,9 @@ public interface CodedHistory {
 
     /** Returns the height up to which this node has its fragment of every range. Does not block. */
     long getHeldHeight();
+
+    /** Lists the held ranges whose fragments await repair. Does not block. */
+    List<SegmentRange> listDamagedRanges();
 
     /** Runs {@code query} on the range that holds {@code height}. It may wait for peers, and throws {@link HistoryUnavailableException}. */
     <T> T query(long height, HistorySection.Query<T> query);

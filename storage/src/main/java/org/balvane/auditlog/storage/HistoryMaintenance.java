@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Decoder;
@@ -84,7 +85,7 @@ public final class HistoryMaintenance {
         snapshotHeight = newest == null ? 0 : newest.getRange().firstHeight() - 1;
     }
 
-    /** Lists the heights that are, or may be, in gaps and damaged segments, oldest first. Does not block. */
+    /** Lists the heights that are, or may be, in gaps, damaged segments and damaged fragments, oldest first. Does not block. */
     public List<MissingRange> listMissingRanges() {
         Survey current = survey;
         List<MissingRange> ranges = new ArrayList<>();
@@ -98,7 +99,7 @@ public final class HistoryMaintenance {
         if (unsurveyedHeight > Math.max(current.endHeight(), heldHeight)) {
             ranges.add(new MissingRange(current.endHeight() + 1, unsurveyedHeight, false));
         }
-        suspects.values()
+        Stream.concat(suspects.values().stream(), coded.listDamagedRanges().stream())
                 .forEach(range -> ranges.add(new MissingRange(range.firstHeight(), range.lastHeight(), false)));
         ranges.sort(Comparator.comparingLong(MissingRange::firstHeight));
         return ranges;

@@ -19,6 +19,11 @@ class CodedDeletionTest {
 
     private record HeldPrefix(long getCertifiedHeight, long getHeldHeight) implements CodedHistory {
         @Override
+        public List<SegmentRange> listDamagedRanges() {
+            return List.of();
+        }
+
+        @Override
         public <T> T query(long height, HistorySection.Query<T> query) {
             throw new UnsupportedOperationException("height is " + height);
         }

@@ -143,7 +143,8 @@ public final class ArchiveCommand implements Callable<Integer> {
             addFailure(
                     shard,
                     "neither the node nor the archive holds " + gaps.getFirst()
-                            + "; run the command again once the node has fetched them, or after copying their segments from another archive");
+                            + "; run the command again once the node has fetched them, or after copying their segments from another archive"
+                            + ". 'verify log --rebuild-directory' rebuilds those of coded history");
         }
     }
 
