@@ -21,6 +21,10 @@ Calculated, in bytes per entry and node, at 312 entries and 45 bundles per block
 Coding the payload and keeping today's index, as `prune` does, would be about 5.1. Measured by `StoredSizeTest`: **3.31**; 4.30 at 25 entries per block (1,000 a second), where headers and
 one-entry bundles dominate; 7.65 for 135-byte entries. That leaves 15 bytes per entry for merged indexes.
 
+On real processes, with 45 members of which 38 ran on 4 cores, 64,000 entries of 1,024 bytes and 32 MiB ranges, `coded/` took 3.32 when scaled to 45 nodes, and the whole data directories 3.59.
+Seven members were then wiped, and 14 had their fragments corrupted and could not repair them. The remaining 17 served every entry in 6 s, and all 45 held their fragments again after a restart.
+A catalog of 3,000,000 ranges takes 570 MB. Writing it and 200 searches and proofs took 6.7 s in a 48 MiB heap.
+
 ## Decisions
 
 None of the rejected options was built. They were rejected by argument.
@@ -56,7 +60,8 @@ so 3 suffice there.
 
 - A search by time tested the section at a range's last height. Where a segment overlaps a range that is another section, and the answer was one block early. Comparing every query with a node that keeps
   full copies found it.
-- I expected a wiped node to start from a snapshot. On a short log it fetches all blocks, which peers rebuild from fragments, and deletes them again.
+- I expected a wiped node to start from a snapshot. On a short log it fetched all blocks, which peers rebuilt from fragments. A liar could have kept their read threads waiting that way, so the replica now serves no coded block.
+- A scrub that ran during a deletion reported damage, on 2 of 38 nodes.
 - At first a range ended by time only if it had entries. The segment with the last entries of an idle shard would then never have been covered.
 
 ## What is left, in the order that I would do it
@@ -65,7 +70,7 @@ so 3 suffice there.
    plans with the default size and an hour, builds only the postings, and votes. Custody must then reuse those bounds. A client needs the state section proved under a checkpoint's `state_hash`, and a `RangeProof` of the
    descriptors; it scans only the tail. Merge in levels of 64 ranges, with postings from key to range; certify each level as one more series, and drop the lower pages from the uncoded part.
    Sealed entries have per-member tags as keys, so the index answers only for keys that the reader can compute.
-2. **Coded reads hold the node's one page builder,** and proofs its one proof queue, for a round trip or up to 10 s. Give them their own queue, and prefetch the next run.
+2. **A node reads one coded page at a time,** with a round trip per MiB, and an old proof holds its one proof queue for a round trip. Prefetch the next run, and give proofs a queue like that of pages.
 3. **Repair is sequential and downloads 17 times what it stores.** A range that cannot be rebuilt blocks the later ones, and the node deletes nothing until it has caught up. Let a peer rebuild and send only the fragment,
    which the root verifies; the summary needs `f + 1` agreeing hashes. Hold a set instead of a prefix. Share `PeerScheduler` with `PeerGatherer`.
 4. **Challenges.** A liar that signed and deleted is found only by a read. `GetCells` is the challenge; report failures, and have `status` subtract them.
@@ -73,4 +78,5 @@ so 3 suffice there.
 6. **Retention.** A quorum-signed record raises the first kept range; the settings bound it. Each range starts with its ledger state, so an audit can begin there, given a `LedgerState.restore` from a `RangeStart` and a later checkpoint.
    The same makes `SegmentRebuilder` parallel, lets it stream into the audit without temporary space, and lets a log with expired history start coding after its gap.
 7. **Fragments in a directory or S3,** through `Archive`; move the archive code beside this module then. `RangeFile` reads at offsets already.
-8. **Not measured:** the p99 beside peak load, repair time at scale, and power loss (only kills). The simulator knows nothing of custody. The Go verifier checks certificates and rebuilt segments, but does not decode fragments.
+8. **A wiped node that keeps full copies** gets back only fragments. `SegmentImport` can take the rebuilt blocks.
+9. **Not measured:** the p99 beside peak load, repair time at scale, and power loss (only kills). The simulator knows nothing of custody. The Go verifier checks certificates and rebuilt segments, but does not decode fragments.
