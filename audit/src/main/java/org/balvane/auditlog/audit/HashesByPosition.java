@@ -59,6 +59,7 @@ final class HashesByPosition implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // The next growth or close() closes the new arena.
     private void growTable() {
         MemorySegment oldSlots = slots;
         long oldSlotCount = slotCount;

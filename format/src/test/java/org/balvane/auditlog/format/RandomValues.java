@@ -50,6 +50,16 @@ public final class RandomValues {
                                 random.nextInt(1, 1 << 30),
                                 create(Hash.class))),
                 Map.entry(CodeParameters.class, () -> new CodeParameters(45, random.nextInt(1, 45))),
+                Map.entry(
+                        CertificateHolder.class,
+                        () -> CertificateHolder.ofNode(random.nextInt(100), random.nextInt(12))),
+                Map.entry(
+                        CertificateRevocation.class,
+                        () -> new CertificateRevocation(
+                                create(CertificateHolder.class),
+                                random.nextLong(1L << 37),
+                                create(PublicKey.class),
+                                create(Signature.class))),
                 Map.entry(Bundle.class, this::createBundle),
                 Map.entry(Block.class, this::createBlock));
     }
