@@ -18,7 +18,8 @@ those attempts still chose for the caller. None refused.
 | A pipe, without | A generated id; `--resume` finds it by key if there is exactly one | Forgotten |
 
 With earlier state, a run needs `--resume` or `--new`. The journal of digests stays, but only to check a stated identity.
-A completed marker drops its sealing sessions, since they open the entries; so a completed append on a pipe cannot print its receipts again.
+Beside a receipts file, a completed marker drops its sealing sessions, since they open the entries. Dropping them for `--id` too was a mistake, which an independent
+tester (a model) found: a retry of `--receipts - > file` emptied the file and exited with 0. Such an append keeps them and replays. A copy of the receipts would take kilobytes per line.
 
 ## Options
 

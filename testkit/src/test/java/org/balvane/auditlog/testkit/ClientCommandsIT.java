@@ -371,8 +371,8 @@ final class ClientCommandsIT {
 
         Auditlog.run(createArguments(PIPE, writeInput("header\nmonday\n"), "--id=monday"))
                 .expectExitCode(2);
-        assertThat(appendThroughPipes("header\nmonday\nlate\n", "--id=monday", "--resume"))
-                .hasSize(1);
+        Files.write(receiptsFile, appendThroughPipes("header\nmonday\nlate\n", "--id=monday", "--resume"));
+        assertReceipts(receiptsFile, List.of("header", "monday", "late"), readLog());
         appendThroughPipes("header\n", "--id=monday", "--new");
 
         assertThat(readLog()).containsExactly("header", "monday", "header", "tuesday", "late", "header");

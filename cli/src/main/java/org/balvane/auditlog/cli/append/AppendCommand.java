@@ -178,10 +178,11 @@ public final class AppendCommand implements Callable<Integer> {
             receipts.sync();
             Termination.deferSignals();
             printSummary(recordCount, shard, lines);
-            if (pipe != null && id == null) {
-                new ResumeFiles(pipe.file()).deleteAll();
-            } else {
+            // With an id everything is kept, because only a replay can print the receipts again.
+            if (pipe == null) {
                 state.markComplete();
+            } else if (id == null) {
+                new ResumeFiles(pipe.file()).deleteAll();
             }
         }
     }

@@ -29,7 +29,7 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}");
     private static final String NAMED_SUFFIX = ".named";
 
-    /** Such a file has a generated id. It is empty until {@code --new} has passed over its append. */
+    /** Such a file has a generated id. Once it is not empty, only {@code --id} selects its append. */
     private static final String UNNAMED_SUFFIX = ".append";
 
     /** Locks the append with {@code id}. */
@@ -54,6 +54,7 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
             if (mode == StartMode.NEW) {
                 files.deleteAll();
             }
+            requireId(lock);
             return new PipeState(file, lock);
         }
     }
@@ -71,7 +72,7 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
             if (mode == StartMode.NEW) {
                 for (Path other : interrupted) {
                     try (FileChannel channel = openShared(other)) {
-                        channel.write(ByteBuffer.wrap(new byte[] {'\n'}));
+                        requireId(channel);
                     }
                 }
             }
@@ -90,6 +91,10 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
                 Files.deleteIfExists(file);
             }
         }
+    }
+
+    private static void requireId(FileChannel channel) throws IOException {
+        channel.write(ByteBuffer.wrap(new byte[] {'\n'}), 0);
     }
 
     private static String describeAmbiguity(List<Path> interrupted) throws IOException {
