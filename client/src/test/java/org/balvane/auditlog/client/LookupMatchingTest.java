@@ -168,6 +168,7 @@ final class LookupMatchingTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource({
         "Patient/17, description, patient=Patient/17",
+        "Patient/17, description, Observation?patient=17",
         // The base64 of Task?owner=Practitioner%2Fx9
         "Practitioner/x9, query, VGFzaz9vd25lcj1QcmFjdGl0aW9uZXIlMkZ4OQ=="
     })

@@ -47,7 +47,10 @@ final class KeyMatcher {
     KeyMatcher(LookupQuery query) {
         keys = query.keys();
         subjects = keys.stream().map(key -> PatientId.parse(key.toUtf8())).toList();
-        keyTexts = subjects.stream().map(subject -> new KeyText(subject.key())).toList();
+        keyTexts = subjects.stream()
+                .flatMap(KeyMatcher::listSpellings)
+                .map(KeyText::new)
+                .toList();
         seeksPatient = query.hasPatientKey();
     }
 
@@ -231,6 +234,15 @@ final class KeyMatcher {
     private static @Nullable String findSystem(PatientId patient) {
         int separatorIndex = patient.key().indexOf('|');
         return separatorIndex < 0 ? null : patient.key().substring(0, separatorIndex);
+    }
+
+    /** A FHIR search in free text may name a patient by the id alone. */
+    private static Stream<String> listSpellings(PatientId subject) {
+        String key = subject.key();
+        return key.startsWith(PATIENT_PREFIX)
+                ? Stream.of(PATIENT_PREFIX, "patient=", "subject=")
+                        .map(prefix -> prefix + key.substring(PATIENT_PREFIX.length()))
+                : Stream.of(key);
     }
 
     private boolean hasStatedServer(String key) {
