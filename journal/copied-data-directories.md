@@ -21,6 +21,9 @@ The renewal costs one small synced file every 5 s, on its own thread. It checks 
 A damaged marker passes, since damage must heal without an operator. Without birth times the JDK reports the modification time, so the marker sets that to the recorded value;
 that case was not run. A directory has no marker before its first start, so generated directories can be copied to their machines.
 
+An independent tester (a model) then forked the log with a restore that left the marker out. Recording the vote file's birth time in the marker would refuse a directory after a crash
+between the two writes, or after a rollback to 71dec37a, which creates the vote file anew. So the vote file carries its own, after the slots, where that release ignores and drops it.
+
 `data restored` only leaves a file, and the node clears `intact` itself, on the path of a damaged vote file. So the blocks stay, and root never owns the vote file.
 
 The fault runner's `restore` and `clone` run the equivalent of `data moved`, so they still test a rollback that the node cannot see.

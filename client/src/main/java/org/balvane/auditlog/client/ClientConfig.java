@@ -203,6 +203,10 @@ public final class ClientConfig {
         return Author.fromEpoch(configurations, configurations.getEpoch(), getHomeMember());
     }
 
+    public Instant getTlsStart() {
+        return tlsCredentials.getStart();
+    }
+
     public Instant getTlsExpiry() {
         return tlsCredentials.getExpiry();
     }

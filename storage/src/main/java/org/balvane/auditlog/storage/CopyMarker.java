@@ -18,6 +18,7 @@ import org.balvane.auditlog.format.json.AtomicFiles;
 /**
  * A file that holds its own birth time. A copy of it has another one, whereas a reboot, a remount, a rename and a change of owner
  * keep it. A running node replaces the file regularly, so that a backup that is written over it in place does not match either.
+ * The vote file holds its own birth time too, after its slots, because a restore may omit the marker.
  */
 public final class CopyMarker {
     private static final int LENGTH = Long.BYTES + Integer.BYTES;
@@ -31,20 +32,7 @@ public final class CopyMarker {
 
     /** Throws {@link FormatException} if the directory is a copy. One without a readable marker, as of an earlier release, passes. */
     public void checkOriginal() throws IOException {
-        Path file = layout.getCopyMarker();
-        if (!Files.exists(file)) {
-            return;
-        }
-        FileTime birthTime = readBirthTime(file);
-        Bytes content;
-        try (ReadableFile input = disk.openZeroFilling(file)) {
-            content = input.read(0, (int) Math.min(input.getSize(), LENGTH));
-        }
-        // The birth time is read again because a running node may have replaced the file meanwhile.
-        if (content.length() == LENGTH
-                && content.equals(encodeTime(content.asByteBuffer().getLong()))
-                && !content.equals(encodeTime(birthTime.to(TimeUnit.NANOSECONDS)))
-                && birthTime.equals(readBirthTime(file))) {
+        if (isCopy(layout.getCopyMarker(), 0) || isCopy(layout.getVoteFile(), VoteFile.LENGTH)) {
             throw new FormatException(
                     layout.directory() + " is a copy, so it may lack votes that this node has cast. Run"
                             + " 'auditlog data moved --config NODE_TOML' if the node was stopped before the copy and has not run since,"
@@ -86,15 +74,54 @@ public final class CopyMarker {
         Path temporary =
                 layout.getTemporaryDirectory().resolve(layout.getCopyMarker().getFileName());
         disk.delete(temporary);
+        boolean hasBirthTimes;
         try (FileChannel channel = disk.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             FileTime birthTime = readBirthTime(temporary);
             disk.write(channel, encodeTime(birthTime.to(TimeUnit.NANOSECONDS)).asByteBuffer(), 0);
             // On a file system without birth times, the JDK reports the modification time instead.
+            Files.setLastModifiedTime(temporary, FileTime.fromMillis(0));
+            hasBirthTimes = birthTime.equals(readBirthTime(temporary));
             Files.setLastModifiedTime(temporary, birthTime);
             AtomicFiles.copyOwner(layout.directory(), temporary);
             channel.force(true);
         }
         disk.publish(temporary, layout.getCopyMarker());
+        if (Files.exists(layout.getVoteFile())) {
+            markVoteFile(hasBirthTimes);
+        }
+    }
+
+    /** Each start creates a vote file without a birth time. Without {@code hasBirthTimes}, this only removes that of its original. */
+    private void markVoteFile(boolean hasBirthTimes) throws IOException {
+        Path file = layout.getVoteFile();
+        Bytes expected = hasBirthTimes ? encodeTime(readBirthTime(file).to(TimeUnit.NANOSECONDS)) : Bytes.EMPTY;
+        if (!readRecord(file, VoteFile.LENGTH).equals(expected)) {
+            try (FileChannel channel = disk.open(file, StandardOpenOption.WRITE)) {
+                disk.truncate(channel, VoteFile.LENGTH);
+                disk.write(channel, expected.asByteBuffer(), VoteFile.LENGTH);
+                disk.sync(channel);
+            }
+        }
+    }
+
+    /** Returns whether {@code file} has an intact record of another birth time than its own at {@code offset}. */
+    private boolean isCopy(Path file, long offset) throws IOException {
+        if (!Files.exists(file)) {
+            return false;
+        }
+        FileTime birthTime = readBirthTime(file);
+        Bytes record = readRecord(file, offset);
+        // The birth time is read again because a running node may have replaced the file meanwhile.
+        return record.length() == LENGTH
+                && record.equals(encodeTime(record.asByteBuffer().getLong()))
+                && !record.equals(encodeTime(birthTime.to(TimeUnit.NANOSECONDS)))
+                && birthTime.equals(readBirthTime(file));
+    }
+
+    private Bytes readRecord(Path file, long offset) throws IOException {
+        try (ReadableFile input = disk.openZeroFilling(file)) {
+            return input.getSize() < offset + LENGTH ? Bytes.EMPTY : input.read(offset, LENGTH);
+        }
     }
 
     private static FileTime readBirthTime(Path file) throws IOException {

@@ -27,6 +27,9 @@ final class VoteFile implements Closeable {
     private static final int SECTORS_PER_PAGE = Disk.PAGE_BYTES / SECTOR_BYTES;
     private static final int SLOT_BYTES = 136 * 1024;
 
+    /** The length of both slots. {@link CopyMarker} appends a record. */
+    static final int LENGTH = 2 * SLOT_BYTES;
+
     private final Disk disk;
     private final FileIdentity identity;
     private final FileChannel channel;
@@ -62,7 +65,7 @@ final class VoteFile implements Closeable {
         DirectWriteCheck.checkDirectory(layout.getTemporaryDirectory());
         Path temporary = layout.getTemporaryDirectory().resolve("votes");
         try (FileChannel channel = disk.openDirect(temporary)) {
-            ByteBuffer slots = Disk.allocateAligned(2 * SLOT_BYTES);
+            ByteBuffer slots = Disk.allocateAligned(LENGTH);
             for (int slotIndex = 0; slotIndex < 2; slotIndex++) {
                 encodeSectors(slot.encode(), slotIndex, slots.slice(slotIndex * SLOT_BYTES, SLOT_BYTES));
             }
@@ -77,7 +80,7 @@ final class VoteFile implements Closeable {
     }
 
     static Content read(Disk disk, Path path) throws IOException {
-        byte[] file = new byte[2 * SLOT_BYTES];
+        byte[] file = new byte[LENGTH];
         try (ReadableFile input = disk.openZeroFilling(path)) {
             input.read(0, (int) Math.min(file.length, input.getSize()), file);
         } catch (NoSuchFileException e) {

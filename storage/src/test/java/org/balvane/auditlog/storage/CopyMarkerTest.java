@@ -40,6 +40,8 @@ class CopyMarkerTest {
                 "rm -r data && cp -a backup data",
                 "rm -r data && cp -r backup data",
                 "cp -aT backup data",
+                "rm backup/copy-marker && tar -C backup -c . | tar -C data -x",
+                "rm -r data backup/copy-marker && mv backup data",
                 "cp -rT backup data",
                 "tar -C backup -c . | tar -C data -x",
                 "tar -C backup -c . | tar -C data -x --overwrite"
@@ -68,6 +70,25 @@ class CopyMarkerTest {
         runShell(command);
 
         assertThatCode(marker::renew).doesNotThrowAnyException();
+    }
+
+    @Test
+    void voteFileOfAnEarlierStartIsRefusedWithoutItsMarker() throws Exception {
+        runShell("cp -a data backup");
+        try (TestStore _ = TestStore.open(data, chain)) {
+            marker.renew();
+        }
+        runShell("cp backup/votes data/votes");
+
+        assertThatThrownBy(marker::checkOriginal).hasMessageContaining("is a copy");
+    }
+
+    /** As after a crash during the start, or a rollback to an earlier release. */
+    @Test
+    void voteFileThatAStartReplacedWithoutRenewingTheMarkerPasses() throws Exception {
+        TestStore.open(data, chain).close();
+
+        assertThatCode(marker::checkOriginal).doesNotThrowAnyException();
     }
 
     @Test

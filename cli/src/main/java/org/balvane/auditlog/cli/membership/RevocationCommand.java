@@ -12,6 +12,7 @@ import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.client.ClientMixin;
 import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.CertificateHolder;
 import org.balvane.auditlog.format.CertificateRevocation;
@@ -25,6 +26,7 @@ import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
 import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -100,6 +102,16 @@ public final class RevocationCommand {
                         "signed the revocation of " + revocation.describeTarget() + "; 'revocation submit' applies it");
     }
 
+    private static void checkSubmitter(ClientConfig submitter, Revocation revocation) {
+        if (revocation instanceof CertificateRevocation ofCertificates
+                && submitter.getIdentity() instanceof Identity.Operator(int member)
+                && ofCertificates.holder().equals(CertificateHolder.ofOperator(member))
+                && submitter.getTlsStart().getEpochSecond() < ofCertificates.cutoffSeconds()) {
+            throw new FormatException(
+                    "the revocation ends the certificate of --client, which then cannot confirm it; expected the new operator.pem or another credential");
+        }
+    }
+
     /** Returns the start of the new certificate's validity. */
     private Instant replaceCertificate(
             MemberDirectory directory, Configuration configuration, CertificateHolder holder, Path tlsFile)
@@ -126,6 +138,7 @@ public final class RevocationCommand {
         Revocation revocation = RevocationFile.read(file);
         List<Integer> unconfirmedShards = new ArrayList<>();
         try (AuditLogClient client = clientOptions.openClient()) {
+            checkSubmitter(client.getConfig(), revocation);
             for (int shard = 0; shard < client.getShardCount(); shard++) {
                 try {
                     switch (revocation) {

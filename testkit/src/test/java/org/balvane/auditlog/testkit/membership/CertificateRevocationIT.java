@@ -63,6 +63,10 @@ final class CertificateRevocationIT {
                     "the old certificate reads",
                     () -> Files.readString(followed).contains("\"index\":0"));
             Path revocation = signRevocation("--operator");
+            assertThat(Auditlog.run("revocation", "submit", "--client", oldSettings, revocation)
+                            .expectExitCode(2)
+                            .errors())
+                    .contains("ends the certificate of --client");
             submitRevocation(revocation);
             submitRevocation(revocation);
             waitUntil("the follower has exited", () -> !follower.isAlive());
