@@ -42,6 +42,9 @@ What remains cannot be decided: if no answering peer's log has a report of the m
 Two wrong guesses. I first counted every member as reported in a log that began before version 4, which was the rejected rule again for those logs.
 I blamed the resulting failures on reports of window 0, which a node signs before it has stored any vote state. That was not the cause, but it is a real hole, so those reports do not count.
 
+`ReplacementScenarioTest` asserted that an initialized newcomer which joins again forks the log. This rule prevents that fork, so the test now asserts that the node waits.
+That weakens the reason against [initialized newcomers](replacement-beside-lost-disk-stops-shard.md): a replacement could remove its member from the set. It was not tried.
+
 ## Ports
 
 One tester's script, on evidence that a crash loses, puts a copy of a directory back to imitate a power loss. Its port adds `data moved`.

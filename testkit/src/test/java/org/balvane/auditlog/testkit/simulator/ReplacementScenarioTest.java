@@ -1,11 +1,12 @@
 package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** See journal/replacement-beside-lost-disk-stops-shard.md. */
 class ReplacementScenarioTest {
@@ -29,15 +30,10 @@ class ReplacementScenarioTest {
         checkProgress(scenario);
     }
 
-    @Test
-    void aNewcomerThatJoinsAgainAfterALostDiskForksTheLogOnlyIfItIsInitialized() {
-        rejoinBesideALiar(false);
-
-        assertThatThrownBy(() -> rejoinBesideALiar(true)).hasMessageContaining("conflicts with an honest signature");
-    }
-
     /** Members 1, 2 and 3 commit blocks that member 0 misses. Member 1 then lies by presenting its earlier state. */
-    private static void rejoinBesideALiar(boolean isInitialized) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewcomerThatJoinsAgainAfterALostDiskDoesNotForkTheLogWithALiar(boolean isInitialized) {
         Settings settings = Scenario.createSettings(4);
         // A stale read would end the run before the fork.
         settings.readIntervalMillis = 1_000_000;
@@ -52,6 +48,8 @@ class ReplacementScenarioTest {
         scenario.shard.replaceDisk(3, new DiskImage(settings, isInitialized));
         MemberSet.of(0, 1, 3).forEach(scenario.shard::start);
         scenario.runFor(10_000);
+
+        assertThat(scenario.getStatus(3).recovered()).isFalse();
     }
 
     private static Scenario activateReplacement(Settings settings) {
