@@ -10,6 +10,9 @@ Each new row has its time, so that a retry window can bound the table later. Ear
 
 The two expected failures for batches without ids were deleted, since they asked for a guess. The independent tester's script now sends a key with such records, and also checks the first record and a second key.
 
+**Time.** On 4 shared cores at a load average above 100, in three alternating runs of 71dec37a and this code, a keyed request of one line had a median of 17 to 22 ms and 17 to 20 ms. One of 20,000 lines took 0.9 to 1.9 s
+and 0.9 to 1.8 s.
+
 ## rsyslog
 
 A deleted or cleanly truncated spool file left no sign. Numbers in the messages were the first idea, but a missing last message shows only against a stored count, and the gap entry needs the time of
