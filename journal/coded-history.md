@@ -23,6 +23,8 @@ one-entry bundles dominate; 7.65 for 135-byte entries. That leaves 15 bytes per 
 
 On real processes, with 45 members of which 38 ran on 4 cores, 64,000 entries of 1,024 bytes and 32 MiB ranges, `coded/` took 3.32 when scaled to 45 nodes, and the whole data directories 3.59.
 Seven members were then wiped, and 14 had their fragments corrupted and could not repair them. The remaining 17 served every entry in 6 s, and all 45 held their fragments again after a restart.
+Under load with small ranges, 7 members lost nothing in 20 kills, of which 3 hit all nodes and 2 wiped a disk. Nor did 4 members on ext4 images in 15 simultaneous power losses, at random times.
+A log of release 71dec37a was converted after its upgrade, waited for a member to copy back pruned segments, and then had a member replaced. These were single runs, and no test repeats them.
 A catalog of 3,000,000 ranges takes 570 MB. Writing it and 200 searches and proofs took 6.7 s in a 48 MiB heap.
 
 ## Decisions
@@ -79,4 +81,4 @@ so 3 suffice there.
    The same makes `SegmentRebuilder` parallel, lets it stream into the audit without temporary space, and lets a log with expired history start coding after its gap.
 7. **Fragments in a directory or S3,** through `Archive`; move the archive code beside this module then. `RangeFile` reads at offsets already.
 8. **A wiped node that keeps full copies** gets back only fragments. `SegmentImport` can take the rebuilt blocks.
-9. **Not measured:** the p99 beside peak load, repair time at scale, and power loss (only kills). The simulator knows nothing of custody. The Go verifier checks certificates and rebuilt segments, but does not decode fragments.
+9. **Not measured:** the p99 beside peak load, and repair time at scale. The simulator knows nothing of custody. The Go verifier checks certificates and rebuilt segments, but does not decode fragments.
