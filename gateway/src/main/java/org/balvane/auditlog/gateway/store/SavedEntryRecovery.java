@@ -47,15 +47,19 @@ record SavedEntryRecovery(
                 queue.removeWithoutReceipts(leaves);
                 return true;
             }
-            // Only pruning is permanent.
-            if (!(e instanceof PrunedException)) {
-                throw new ExecutionException(e);
-            }
+            rethrowUnlessPruned(e);
             String detail = "shard " + shard + " no longer shows which spooled entries producer " + start.producer()
                     + " has saved, so all are saved again";
             LOG.error("{}: {}", detail, e.getMessage());
             context.gaps().requestGap(Cause.POSSIBLE_DUPLICATE, detail);
             return false;
+        }
+    }
+
+    /** Only pruning is permanent. After any other {@code failure} the caller is retried, or it would repeat entries. */
+    static void rethrowUnlessPruned(Exception failure) throws ExecutionException {
+        if (!(failure instanceof PrunedException)) {
+            throw new ExecutionException(failure);
         }
     }
 
