@@ -60,7 +60,7 @@ public final class RandomRun {
                 ? 0
                 : Math.min(random.nextInt(1, 2 * settings.getFaultLimit() + 1), settings.getFaultLimit());
         settings.liars = RandomChoices.chooseMembers(random, MemberSet.ofAll(settings.memberCount), liarCount);
-        settings.initialLedgerVersion = seed % 5 == 0 ? LedgerVersion.NEWEST : LedgerVersion.OLDEST;
+        settings.upgradeFrom(seed % 5 == 0 ? LedgerVersion.NEWEST : LedgerVersion.OLDEST);
         return settings;
     }
 

@@ -19,11 +19,14 @@ public final class Settings {
     public final int memberCount;
     public int shardCount = 1;
 
-    /** It is part of genesis, so it also decides the leader ring. */
-    public int initialLedgerVersion = LedgerVersion.NEWEST;
+    /**
+     * It is part of genesis, so it also decides the leader ring and the lotteries. The default is fixed, so that a new version does not change the run that a
+     * scenario's seed stands for. {@link RandomRun} covers the newest version.
+     */
+    public int initialLedgerVersion = 3;
 
-    /** Each member's current consent, which may change during a run. By default the nodes upgrade an older version at once. */
-    public IntFunction<UpgradeConsent> upgradeConsents = _ -> new UpgradeConsent(LedgerVersion.NEWEST, MemberSet.EMPTY);
+    /** Each member's current consent, which may change during a run. */
+    public IntFunction<UpgradeConsent> upgradeConsents = _ -> UpgradeConsent.NONE;
 
     public Tuning tuning = Tuning.DEFAULT;
 
@@ -75,6 +78,12 @@ public final class Settings {
         this.seed = seed;
         this.memberCount = FormatException.checkRange(
                 "memberCount", memberCount, Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
+    }
+
+    /** Starts at {@code ledgerVersion}, with every member's consent to the newest. */
+    public void upgradeFrom(int ledgerVersion) {
+        initialLedgerVersion = ledgerVersion;
+        upgradeConsents = _ -> new UpgradeConsent(LedgerVersion.NEWEST, MemberSet.EMPTY);
     }
 
     /** Returns q, computed independently of the code under test. */

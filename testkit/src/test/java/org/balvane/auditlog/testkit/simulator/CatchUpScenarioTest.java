@@ -17,7 +17,6 @@ import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,9 +164,6 @@ class CatchUpScenarioTest {
     private static List<Long> measureCatchUpMillis(long seed, int linkMegabits) {
         Settings settings = createPeakLoadSettings(16, seed);
         settings.resources = new ResourceProfile(linkMegabits, 100, 70, 0.02, 1);
-        // The result depends on the seed and on genesis, which names the ledger version. Both stay fixed.
-        settings.initialLedgerVersion = 3;
-        settings.upgradeConsents = _ -> UpgradeConsent.NONE;
         Scenario scenario = new Scenario(settings);
         scenario.runFor(3000);
         List<Long> elapsedMillis = new ArrayList<>();

@@ -118,7 +118,7 @@ final class LedgerRecordScenarioTest {
     /** Starts a shard that has exchanged no upgrade offers yet. Its liar is the candidate for {@code liarTerm}. */
     private static Scenario startScenario(int ledgerVersion, int liarTerm) {
         Settings settings = Scenario.createSettings(7);
-        settings.initialLedgerVersion = ledgerVersion;
+        settings.upgradeFrom(ledgerVersion);
         settings.liars = Scenario.findCandidates(settings, liarTerm, 1);
         Simulation simulation = new Simulation(settings);
         simulation
