@@ -20,3 +20,4 @@ signed but not confirmed. It does not fail on them, since receipts must verify y
 `verify receipts` accepted two receipts for different entries at one index. It now compares the leaf at each index, the root at each size and the header at each height.
 Comparing every subtree hash of every proof would find more forks, but takes about 13 nodes per receipt for one member of 45 (estimated); `verify log --receipts` does that job.
 The command's heap is 448 MiB, so the table is outside it and holds keyed 64-bit fingerprints: 21 to 43 bytes per receipt.
+In three alternating runs on four cores of a busy machine, 500,000 receipts took 3.0 to 3.6 s and 240 MiB, against 2.8 to 3.0 s and 213 MiB at 71dec37a; 100 receipts took 0.74 to 0.83 s against 0.69 to 0.77 s.
