@@ -106,7 +106,7 @@ the change does not make the test pass. It was not adopted.
 
 ## Ledger version 4 moved the miss to seed 1
 
-Its reports are shorter, so each seed loses other packets. Seeds 1 to 16 still have a mean of 848 ms, and three of 48 pauses miss the limit, one of them in seed 1 (1,100 ms).
+Genesis names the ledger version, so a new version gives a seed another leader ring. The first guess, shorter reports, was wrong. Seeds 1 to 16 still have a mean of 848 ms, and three of 48 pauses miss the limit, one of them in seed 1 (1,100 ms).
 In the slow pauses the burst of replies congests the path, peers stop sending chunks just as the gap completes, and the six blocks that are lost so take 400 ms more.
 
 Each change below also accepts proposals up to 256 blocks above the root. Seeds 1 to 24, 72 pauses, in ms:
@@ -126,4 +126,12 @@ Each change below also accepts proposals up to 256 blocks above the root. Seeds 
 More bytes make it worse, and no other change leaves the noise. Several of them pass seed 1, but adopting one for that reason would only choose a seed, so none was merged.
 A real gain probably needs the gap in coded datagrams, paced to the link, in place of TCP at 2% loss.
 
-The test of seed 1 at 350 Mbit/s was one draw from this distribution. Its replacement bounds the 90th percentile of all 16 seeds by the same 1,050 ms, and their median by 900 ms. The expected failure now includes seed 1.
+The test of seed 1 is one draw from this distribution. It was briefly replaced by a bound on the 90th percentile, and restored once the scenarios kept their genesis of version 3.
+
+The ring of version 4 also fails four other cases that pass with that of version 3. They were not traced, and are probably weaknesses that the present seeds miss:
+
+| Case | With the other ring |
+|---|---|
+| `SaturationSweepTest.fourMembersOnShallowQueuesMeetEveryCriterion`, seeds 1 and 3 | A light member's p99 is over 5 s, and seed 3 saves 65% of the capacity |
+| `SaturationSweepTest.backlogOfALeaderChangeDrainsDespiteADelayAtTheSuccessor` | The leader change that the test expects does not happen |
+| `FailoverScenarioTest.leaderWithASlowDiskHandsOverBeforeAnyTimeout`, with a stalled disk | The longest wait is 634 ms, against a limit of 600 |
