@@ -1,10 +1,12 @@
 package org.balvane.auditlog.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.ReleaseStatus;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,18 @@ public record ShardStatus(
                 endedTerms,
                 0,
                 nodes.stream().map(Node::member).toList());
+    }
+
+    /** Returns the highest ledger version that over {@code faultLimit} nodes report as active, or null if fewer report any. */
+    public @Nullable Integer findLedgerVersion(int faultLimit) {
+        return nodes.stream()
+                .map(Node::releaseStatus)
+                .filter(Objects::nonNull)
+                .map(ReleaseStatus::activeVersion)
+                .sorted(Comparator.reverseOrder())
+                .skip(faultLimit)
+                .findFirst()
+                .orElse(null);
     }
 
     public int getMemberCount() {

@@ -481,7 +481,7 @@ record StateContents(
         return configuration.extension().isEmpty() || LedgerRule.CONFIGURATION_EXTENSION.isActiveIn(version)
                 ? null
                 : "the configuration of epoch " + configuration.epoch() + " has an extension, which ledger version "
-                        + version + " lacks";
+                        + version + " lacks; see 'auditlog upgrade status'";
     }
 
     private @Nullable String findReportViolation(Report report) {

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.RefusedException;
 import org.balvane.auditlog.client.ShardStatus;
@@ -31,6 +32,7 @@ final class Activation {
             AuditLogClient client,
             SignedConfiguration successor,
             Replacements replacements,
+            VersionRequirement requirement,
             Duration timeout,
             IntConsumer onActive)
             throws IOException, VerificationException, InterruptedException, TimeoutException {
@@ -56,7 +58,8 @@ final class Activation {
             Optional<String> problem = isSubmitted
                     ? Optional.empty()
                     : statuses.stream()
-                            .map(replacements::findProblem)
+                            .flatMap(status ->
+                                    Stream.of(requirement.findProblem(status), replacements.findProblem(status)))
                             .filter(Objects::nonNull)
                             .findFirst();
             for (ShardStatus status : statuses) {

@@ -17,12 +17,14 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SuccessorVotes;
 import org.balvane.auditlog.format.SuccessorVotes.Phase;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.ledger.LedgerRule;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -192,6 +194,7 @@ public final class ConfigurationCommand {
                     client,
                     successor,
                     replacements,
+                    new VersionRequirement(chain.getConfiguration(epoch - 1), successor.configuration()),
                     clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
                     shard -> printLine("shard " + shard + ": epoch " + epoch + " is active"));
             chain = chain.extendAll(client.getConfigurations().getSuccessors());
@@ -224,6 +227,12 @@ public final class ConfigurationCommand {
         List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
         if (changes.isEmpty()) {
             throw new FormatException("the proposal changes nothing");
+        }
+        if (new VersionRequirement(chain.getNewest(), successor).needsNewRule()
+                && !LedgerRule.CONFIGURATION_EXTENSION.isActiveIn(
+                        LedgerVersion.readInitialVersion(chain.getConfiguration(0)))) {
+            printWarning(
+                    "settings need ledger version 4 in every shard, and a signed successor blocks all other changes; check 'auditlog upgrade status' first");
         }
         changes.forEach(this::printLine);
         printLine("epoch " + successor.epoch() + ", hash " + successor.computeHash());

@@ -47,16 +47,10 @@ record UpgradeReport(int shard, @Nullable Integer activeVersion, List<Node> node
     }
 
     static UpgradeReport from(ShardStatus status, int faultLimit) {
-        List<Node> nodes = status.nodes().stream().map(Node::from).toList();
-        List<Integer> versions = nodes.stream()
-                .map(Node::activeVersion)
-                .filter(Objects::nonNull)
-                .sorted()
-                .toList();
         return new UpgradeReport(
                 status.shard(),
-                versions.size() > faultLimit ? versions.reversed().get(faultLimit) : null,
-                nodes);
+                status.findLedgerVersion(faultLimit),
+                status.nodes().stream().map(Node::from).toList());
     }
 
     String format() {

@@ -43,6 +43,10 @@ final class RecordAdmission {
             if (active.extendAll(List.of(signed)).getEpoch() == active.getEpoch()) {
                 return Optional.empty();
             }
+            String violation = state.findViolation(signed);
+            if (violation != null) {
+                throw new VerificationException(violation);
+            }
             active.checkCapacity(signed.configuration());
             return Optional.of(signed);
         });

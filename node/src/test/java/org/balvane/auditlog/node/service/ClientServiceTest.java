@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import org.balvane.auditlog.format.Release;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.HistoryPolicy;
@@ -343,6 +345,21 @@ final class ClientServiceTest implements ConnectionHandler {
         assertThat(requestConsent(consent)).isEqualTo(new Response.Accepted());
 
         assertThat(new UpgradeConsentFile(dataDirectory).getConsent()).isEqualTo(consent);
+    }
+
+    @Test
+    void configurationThatNeedsALaterLedgerVersionIsRefused() throws Exception {
+        TestChain oldChain = new TestChain(TestCluster.createAtLedgerVersion(3, 4, 1), 0);
+        oldChain.appendEntries(1, 1);
+        replica.chain = oldChain;
+
+        sendRequest(new Request.SubmitConfiguration(oldChain.signSettings(Map.of("a", 1L))));
+
+        assertThat(TestNetwork.takeNext(responses).message())
+                .isInstanceOfSatisfying(
+                        Response.Refusal.class,
+                        refusal -> assertThat(refusal.detail()).contains("ledger version 3 lacks"));
+        assertThat(replica.submittedRecords).isEmpty();
     }
 
     private void connectAsOperator(int member) throws Exception {

@@ -26,7 +26,7 @@ final class StubReplica implements ServedReplica {
     volatile boolean recovered = true;
     volatile boolean diskIntact = true;
 
-    private final TestChain chain;
+    volatile TestChain chain;
 
     StubReplica(TestChain chain) {
         this.chain = chain;
