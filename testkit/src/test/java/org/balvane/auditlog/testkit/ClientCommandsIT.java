@@ -558,7 +558,8 @@ final class ClientCommandsIT {
 
         assertThat(builder.command(command).start().waitFor()).isZero();
 
-        assertThat(receiptsFile).content().containsPattern("(?m)^\\{.*}\nsaved 1 entries");
+        // A slow run also prints its progress.
+        assertThat(receiptsFile).content().containsPattern("(?m)^\\{.*}\n(saved .* MB/s\n)*saved 1 entries");
         assertThat(Path.of(receiptsFile + ".3")).content().matches("\\{.*}\nend\n");
     }
 
