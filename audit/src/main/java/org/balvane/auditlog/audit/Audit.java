@@ -50,6 +50,11 @@ public final class Audit implements Closeable {
     private long receiptCount;
     private boolean receiptsInLog = true;
 
+    /** Turns the fragments in data directories into segments. */
+    public interface Rebuilder {
+        List<SegmentFile> rebuildSegments(List<Path> dataDirectories) throws IOException;
+    }
+
     private Audit(ConfigurationChain genesis, AuditOptions options) throws IOException {
         this.chain = genesis;
         this.options = options;
@@ -64,8 +69,21 @@ public final class Audit implements Closeable {
     public static AuditReport run(
             ConfigurationChain genesis, SegmentInventory inventory, AuditOptions options, LongConsumer onProgress)
             throws IOException, VerificationException {
+        return run(genesis, inventory, options, onProgress, _ -> List.of());
+    }
+
+    /** Also verifies the segments of {@code rebuilder}. It runs last, so that it covers those that running nodes have deleted meanwhile. */
+    public static AuditReport run(
+            ConfigurationChain genesis,
+            SegmentInventory inventory,
+            AuditOptions options,
+            LongConsumer onProgress,
+            Rebuilder rebuilder)
+            throws IOException, VerificationException {
         try (Audit audit = new Audit(genesis, options)) {
             SegmentInventory current = audit.addInventory(genesis, inventory, onProgress);
+            audit.addSegments(genesis, rebuilder.rebuildSegments(current.getDataDirectories()), _ -> {});
+            audit.addCodedDirectories(current.getDataDirectories());
             audit.addExpiryRecords(current.getExpiryRecords());
             audit.addRetainedHeaders(inventory);
             audit.checkAnchors();
@@ -155,7 +173,6 @@ public final class Audit implements Closeable {
         for (Map.Entry<SegmentFile, ShardAudit> valid : shardsByFile.entrySet()) {
             valid.getValue().addPrunedHeight(current.getPrunedHeight(valid.getKey()));
         }
-        addCodedDirectories(current.getDataDirectories());
         return current;
     }
 

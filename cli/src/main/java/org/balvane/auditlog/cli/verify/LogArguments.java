@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -97,22 +96,22 @@ final class LogArguments {
         SegmentInventory inventory = SegmentInventory.scan(paths);
         AuditOptions options = new AuditOptions(receiptFiles, wholeCluster, until, allSignatures, allowPruned);
         if (inventory.getDataDirectories().stream().map(CodedDirectory::new).noneMatch(CodedDirectory::exists)) {
-            return runAudit(chain, inventory, options);
+            return runAudit(chain, inventory, options, _ -> List.of());
         }
         try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
             Path output = rebuildDirectory == null ? temporary.path() : Files.createDirectories(rebuildDirectory);
-            rebuildProblems = SegmentRebuilder.rebuildSegments(chain, inventory.getDataDirectories(), output);
-            List<Path> allPaths = SegmentFiles.list(output).isEmpty()
-                    ? paths
-                    : Stream.concat(paths.stream(), Stream.of(output)).toList();
-            return runAudit(chain, SegmentInventory.scan(allPaths), options);
+            return runAudit(chain, inventory, options, directories -> {
+                rebuildProblems = SegmentRebuilder.rebuildSegments(chain, directories, output);
+                return SegmentFiles.list(output);
+            });
         }
     }
 
-    private static AuditReport runAudit(ConfigurationChain chain, SegmentInventory inventory, AuditOptions options)
+    private static AuditReport runAudit(
+            ConfigurationChain chain, SegmentInventory inventory, AuditOptions options, Audit.Rebuilder rebuilder)
             throws IOException, VerificationException {
         if (inventory.getByteCount() < MIN_PROGRESS_BAR_BYTES) {
-            return Audit.run(chain, inventory, options, _ -> {});
+            return Audit.run(chain, inventory, options, _ -> {}, rebuilder);
         }
         try (ProgressBar bar = new ProgressBarBuilder()
                 .setTaskName("Verifying")
@@ -122,7 +121,7 @@ final class LogArguments {
                 .setConsumer(new ConsoleProgressBarConsumer(System.err, 100))
                 .showSpeed()
                 .build()) {
-            return Audit.run(chain, inventory, options, bar::stepBy);
+            return Audit.run(chain, inventory, options, bar::stepBy, rebuilder);
         }
     }
 
