@@ -63,6 +63,7 @@ so 3 suffice there.
 - A search by time tested the section at a range's last height. Where a segment overlaps a range that is another section, and the answer was one block early. Comparing every query with a node that keeps
   full copies found it.
 - I expected a wiped node to start from a snapshot. On a short log it fetched all blocks, which peers rebuilt from fragments. A liar could have kept their read threads waiting that way, so the replica now serves no coded block.
+- An independent tester (a model) found that a node with `keep_full_copies` never fetched a lost segment of coded history, and that a running node deleted segments between an audit's rebuild and its verification.
 - A scrub that ran during a deletion reported damage, on 2 of 38 nodes.
 - At first a range ended by time only if it had entries. The segment with the last entries of an idle shard would then never have been covered.
 
@@ -80,5 +81,5 @@ so 3 suffice there.
 6. **Retention.** A quorum-signed record raises the first kept range; the settings bound it. Each range starts with its ledger state, so an audit can begin there, given a `LedgerState.restore` from a `RangeStart` and a later checkpoint.
    The same makes `SegmentRebuilder` parallel, lets it stream into the audit without temporary space, and lets a log with expired history start coding after its gap.
 7. **Fragments in a directory or S3,** through `Archive`; move the archive code beside this module then. `RangeFile` reads at offsets already.
-8. **A wiped node that keeps full copies** gets back only fragments. `SegmentImport` can take the rebuilt blocks.
+8. **A member that pruned a range before it was coded cannot sign for it,** which stops a cluster of 4. Let `RangeCoder` read such blocks from peers, or make `prune` stop at the coded height.
 9. **Not measured:** the p99 beside peak load, and repair time at scale. The simulator knows nothing of custody. The Go verifier checks certificates and rebuilt segments, but does not decode fragments.

@@ -60,7 +60,7 @@ public final class CustodyService implements AutoCloseable {
         PeerSource peers = new PeerSource(store, gatherer);
         custodian = new Custodian(log, store, peers, voter, keepsFullCopies);
         scrubber = new RangeScrubber(store, scrubBytesPerSecond);
-        log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)));
+        log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
         startIfNeeded();
     }
 

@@ -60,7 +60,7 @@ final class TestNode implements CustodyHost, Closeable {
         PeerSource peers = new PeerSource(store, gatherer);
         coder = new RangeCoder(log.getHistory(), store, peers);
         custodian = new Custodian(log, store, peers, voter, keepsFullCopies);
-        log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)));
+        log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
     }
 
     boolean runStep() throws Exception {

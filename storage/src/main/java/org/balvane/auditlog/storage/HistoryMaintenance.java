@@ -56,6 +56,7 @@ public final class HistoryMaintenance {
     private volatile long snapshotHeight;
 
     private volatile CodedHistory coded = CodedHistory.NONE;
+    private volatile boolean keepsFullCopies;
 
     private volatile Survey survey = new Survey(0, List.of());
 
@@ -89,7 +90,7 @@ public final class HistoryMaintenance {
     public List<MissingRange> listMissingRanges() {
         Survey current = survey;
         List<MissingRange> ranges = new ArrayList<>();
-        long heldHeight = coded.getHeldHeight();
+        long heldHeight = keepsFullCopies ? 0 : coded.getHeldHeight();
         for (MissingRange gap : current.gaps()) {
             if (gap.lastHeight() > heldHeight) {
                 ranges.add(new MissingRange(Math.max(gap.firstHeight(), heldHeight + 1), gap.lastHeight(), true));
@@ -133,7 +134,7 @@ public final class HistoryMaintenance {
         return gapsChanged.getAndSet(false);
     }
 
-    /** Lists the gaps, oldest first. Pruned, expired and coded segments are not gaps. Reads the name of every segment. */
+    /** Lists the gaps, oldest first. Pruned and expired segments are not gaps, nor are coded ones unless this node keeps full copies. Reads the name of every segment. */
     public synchronized List<Gap> findGaps() throws IOException {
         List<Gap> gaps = new ArrayList<>();
         List<MissingRange> ranges = new ArrayList<>();
@@ -144,7 +145,7 @@ public final class HistoryMaintenance {
                     .orElse(null);
             if (segment == null) {
                 survey = new Survey(height - 1, ranges);
-                gaps.removeIf(gap -> gap.last().header().height() <= coded.getCertifiedHeight());
+                gaps.removeIf(gap -> !keepsFullCopies && gap.last().header().height() <= coded.getCertifiedHeight());
                 return gaps;
             }
             if (segment.range().firstHeight() > height) {
@@ -314,7 +315,8 @@ public final class HistoryMaintenance {
     }
 
     /** Makes the store read from {@code history} what its segments lack. Call it before the first read. */
-    public void attachCodedHistory(CodedHistory history) {
+    public void attachCodedHistory(CodedHistory history, boolean keepsFullCopies) {
+        this.keepsFullCopies = keepsFullCopies;
         coded = history;
     }
 
@@ -335,6 +337,17 @@ public final class HistoryMaintenance {
         if (newest != null && newest.startFrontier().size() < codedSize) {
             requestSeal.run();
         }
+    }
+
+    /** Returns the start of {@code gap} up to the checkpoint after its first coded range, or null if this node holds no such range. */
+    public @Nullable Gap findCodedPrefix(Gap gap) {
+        if (gap.firstHeight() > coded.getHeldHeight()) {
+            return null;
+        }
+        CertifiedHeader end = coded.query(
+                gap.firstHeight(),
+                range -> range.readCheckpoint(range.getRange().lastHeight()));
+        return end.header().height() < gap.last().header().height() ? new Gap(gap.firstHeight(), end) : gap;
     }
 
     CodedHistory getCodedHistory() {

@@ -34,7 +34,7 @@ class CodedDeletionTest {
         List<SegmentFile> files = TestStore.writeAll(directory, chain);
         long thirdHeight = files.get(2).firstHeight();
         try (TestStore test = TestStore.open(directory, chain)) {
-            test.maintenance.attachCodedHistory(new HeldPrefix(chain.getHeight(), thirdHeight - 2));
+            test.maintenance.attachCodedHistory(new HeldPrefix(chain.getHeight(), thirdHeight - 2), false);
 
             test.maintenance.deleteCodedSegments(0);
 
@@ -62,7 +62,7 @@ class CodedDeletionTest {
             }
         };
         try (TestStore test = new TestStore(disk, directory, chain, LogStore.MIN_SEGMENT_BYTES)) {
-            test.maintenance.attachCodedHistory(new HeldPrefix(range.lastHeight(), range.lastHeight()));
+            test.maintenance.attachCodedHistory(new HeldPrefix(range.lastHeight(), range.lastHeight()), false);
             FutureTask<Boolean> scrub = new FutureTask<>(() -> test.maintenance.scrub(range, _ -> {}));
             scrubber.set(new Thread(scrub));
 

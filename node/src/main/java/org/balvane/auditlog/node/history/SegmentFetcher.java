@@ -75,7 +75,7 @@ final class SegmentFetcher {
         for (MemberSet askedPeers = MemberSet.EMPTY; ; ) {
             Integer peer = scheduler.selectPeer(askedPeers).orElse(null);
             if (peer == null) {
-                return false;
+                return fillCodedPrefix(gap);
             }
             askedPeers = askedPeers.with(peer);
             long requestNanos = scheduler.getTimeNanos();
@@ -105,6 +105,19 @@ final class SegmentFetcher {
                 }
             }
         }
+    }
+
+    /** Peers serve coded blocks, but no snapshot between them, so such a gap is filled forwards from this node's previous segment. */
+    private boolean fillCodedPrefix(HistoryMaintenance.Gap gap) throws IOException, InterruptedException {
+        HistoryMaintenance.Gap prefix = store.getMaintenance().findCodedPrefix(gap);
+        if (prefix == null) {
+            return false;
+        }
+        scheduler.startSegment(client.listPeers());
+        Snapshot start = gap.firstHeight() == 1
+                ? null
+                : store.getHistory().readSegmentStart(gap.firstHeight() - 1).orElse(null);
+        return fillGapFrom("this node", start, prefix);
     }
 
     /** Fills {@code gap} from the unverified {@code start}, which is null for genesis and may lie before the gap. */

@@ -99,8 +99,18 @@ final class CodedHistoryIT {
                         && readStatus().get("fragment_holders").size() == 7);
         assertThat(countStoredEntries(0)).isZero();
         assertEntriesReadBack(0);
+        assertFullCopyReturns(5);
         cluster.stop(cluster.getNodes());
         assertAuditorsVerifyEveryEntry();
+    }
+
+    private void assertFullCopyReturns(int member) throws Exception {
+        cluster.stop(selectNodes(member));
+        cluster.getDirectory().getMember(member).updateNodeSettings(0, List.of("keep_full_copies = true"));
+        startNodes(selectNodes(member));
+        waitUntil(
+                "member " + member + " has a full copy",
+                () -> verifyLog(getDataDirectory(member)).exitCode() == 0);
     }
 
     private void assertLookupAndProofWork() throws Exception {
