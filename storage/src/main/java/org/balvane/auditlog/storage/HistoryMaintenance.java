@@ -381,14 +381,11 @@ public final class HistoryMaintenance {
         }
     }
 
-    /** Waits for a deletion that is under way. */
+    /** The index outlasts its segment during {@link #deleteCodedSegments}, and after a kill there. */
     private boolean isDeletedAsCoded(SegmentRange range) {
-        try {
-            return range.lastHeight() <= coded.getHeldHeight()
-                    && catalog.query(() -> !range.equals(catalog.findSealedCeiling(range.lastHeight())));
-        } catch (IOException _) {
-            return false;
-        }
+        return !keepsFullCopies
+                && range.lastHeight() <= coded.getCertifiedHeight()
+                && Files.notExists(catalog.getLayout().getSegment(range));
     }
 
     private void addSuspect(SegmentRange range) {

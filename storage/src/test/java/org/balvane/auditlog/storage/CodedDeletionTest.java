@@ -2,12 +2,10 @@ package org.balvane.auditlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,33 +42,20 @@ class CodedDeletionTest {
     }
 
     @Test
-    void aScrubDuringTheDeletionReportsNoDamage() throws Exception {
+    void anInterruptedDeletionIsNoDamageAndIsCompleted() throws Exception {
         SegmentFile first = TestStore.writeAll(directory, chain).getFirst();
         SegmentRange range = Objects.requireNonNull(first.range());
-        AtomicReference<Thread> scrubber = new AtomicReference<>();
-        Disk disk = new CachedDisk() {
-            @Override
-            void delete(Path path) throws IOException {
-                super.delete(path);
-                if (path.equals(first.path())) {
-                    Thread thread = Objects.requireNonNull(scrubber.get());
-                    thread.start();
-                    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
-                        Thread.onSpinWait();
-                    }
-                }
-            }
-        };
-        try (TestStore test = new TestStore(disk, directory, chain, LogStore.MIN_SEGMENT_BYTES)) {
-            test.maintenance.attachCodedHistory(new HeldPrefix(range.lastHeight(), range.lastHeight()), false);
-            FutureTask<Boolean> scrub = new FutureTask<>(() -> test.maintenance.scrub(range, _ -> {}));
-            scrubber.set(new Thread(scrub));
+        Files.delete(first.path());
+        try (TestStore test = TestStore.open(directory, chain)) {
+            test.maintenance.attachCodedHistory(new HeldPrefix(range.lastHeight(), 0), false);
 
-            test.maintenance.deleteCodedSegments(0);
+            test.maintenance.scrub(range, _ -> {});
 
-            scrub.get();
             assertThat(test.damageReports).isEmpty();
             assertThat(test.maintenance.findSuspects()).isEmpty();
+            test.maintenance.attachCodedHistory(new HeldPrefix(range.lastHeight(), range.lastHeight()), false);
+            test.maintenance.deleteCodedSegments(0);
+            assertThat(new DataLayout(directory).getIndex(range)).doesNotExist();
         }
     }
 }
