@@ -68,3 +68,9 @@ their result: two open bugs no longer showed, and seven others failed. The worst
 against a limit of 600. So those tests hold for their draw, and not for every leader order.
 
 Scenarios now keep the genesis of version 3, with their seeds and limits. Those that need version 4 ask for it, and the random campaign starts at it or upgrades to it.
+
+## What independent testers (models) found
+
+- The Go verifier rejected every log that went from version 3 to 4, from the first snapshot after the upgrade: it kept the genesis state's section for central leaders. The vectors started at 1 or at 4,
+  and so missed the one path that real clusters take. `vectors/v4/previous` now starts at the previous version.
+- A shard of version 3 accepted a configuration with settings and dropped it, while another shard of version 4 activated it. `configuration submit` now waits for every shard's version, and a node names it in a refusal.

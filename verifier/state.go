@@ -70,7 +70,7 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	require(computeStateHash(sections) == s.header.stateHash, "the state does not match state_hash")
 	newest := s.chain.getNewest()
 	require(len(sections) > 0 && bytes.HasPrefix(sections[0], newest.hash[:]), "section 0 lacks the hash of epoch %d", newest.epoch)
-	s.ledgerVersion = decodeAll(sections[0][len(newest.hash):], (*decoder).readStateVersion)
+	s.setLedgerVersion(decodeAll(sections[0][len(newest.hash):], (*decoder).readStateVersion))
 	memberCount, sectionsPerMember := len(newest.memberNames), 2
 	if s.ledgerVersion >= firstVersionWithRevocations {
 		sectionsPerMember = 3

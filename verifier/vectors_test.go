@@ -15,7 +15,7 @@ const (
 )
 
 func TestFrozenVectors(t *testing.T) {
-	for _, set := range []string{"v1", "v2/new", "v2/upgraded", "v3/new", "v3/upgraded", "v4/new", "v4/upgraded"} {
+	for _, set := range []string{"v1", "v2/new", "v2/upgraded", "v3/new", "v3/upgraded", "v4/new", "v4/upgraded", "v4/previous"} {
 		t.Run(set, func(t *testing.T) { verifyVectorSet(t, filepath.Join("../vectors", set)) })
 	}
 }

@@ -34,7 +34,7 @@ class FrozenVectorsTest {
     private Path directory;
 
     static List<Path> listSets() {
-        return Stream.of("v1", "v2/new", "v2/upgraded", "v3/new", "v3/upgraded", "v4/new", "v4/upgraded")
+        return Stream.of("v1", "v2/new", "v2/upgraded", "v3/new", "v3/upgraded", "v4/new", "v4/upgraded", "v4/previous")
                 .map(ROOT::resolve)
                 .toList();
     }

@@ -78,7 +78,9 @@ final class VectorGenerator {
 
     private VectorGenerator(Path root, int initialVersion) {
         this.root = root;
-        cluster = initialVersion == 1 ? TestCluster.createAtLedgerVersion1(4, 2) : new TestCluster(4, 2);
+        cluster = initialVersion == 1
+                ? TestCluster.createAtLedgerVersion1(4, 2)
+                : TestCluster.createAtLedgerVersion(initialVersion, 4, 2);
         chain = new TestChain(cluster, 0);
         otherShard = new TestChain(cluster, 1);
     }

@@ -67,7 +67,15 @@ final class VectorsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"v2/new, 23", "v2/upgraded, 23", "v3/new, 27", "v3/upgraded, 27", "v4/new, 27", "v4/upgraded, 27"})
+    @CsvSource({
+        "v2/new, 23",
+        "v2/upgraded, 23",
+        "v3/new, 27",
+        "v3/upgraded, 27",
+        "v4/new, 27",
+        "v4/upgraded, 27",
+        "v4/previous, 27"
+    })
     void acceptsLogsOfLaterLedgerVersions(String set, int leafCount) throws IOException {
         assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())
                 .hasSize(leafCount);
