@@ -17,12 +17,14 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
@@ -158,6 +160,21 @@ class CodedHistoryTest {
 
         assertBlocksReadBack(0);
         assertThat(isLost).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "are pruned from this node")
+    void membersThatHavePrunedARangeStillSignForIt() throws Exception {
+        shard.runRound();
+        for (int member : List.of(5, 6)) {
+            DataDirectory data = DataDirectory.open(shard.getDirectory(member));
+            data.prune(
+                    Objects.requireNonNull(data.listSealedSegments().getFirst().range()), "archive");
+        }
+        shard.setPolicy(RANGE_BYTES);
+        shard.certifyAll();
+
+        assertThat(shard.getCoded().getCount()).isPositive();
     }
 
     @Test
