@@ -28,6 +28,9 @@ final class FileContent implements AutoCloseable {
     static final int SAMPLE_LENGTH = 4096;
 
     private static final int ENCODING_SAMPLE_LENGTH = 16 * 1024;
+    private static final int COMPARED_BLOCK_LENGTH = 256 * 1024;
+    /** UTF-32 text starts with at most three zero bytes. */
+    private static final Bytes ZERO_CODE_UNIT = Bytes.wrap(new byte[4]);
 
     private final FileChannel channel;
     private final FileListing.Identity identity;
@@ -55,19 +58,40 @@ final class FileContent implements AutoCloseable {
     /** Returns the file's current path, or null if it is deleted. */
     @Nullable
     Path findCurrentPath() throws IOException {
+        try {
+            Path target = Files.readSymbolicLink(findDescriptor());
+            return target.isAbsolute() && FileListing.Identity.read(target).equals(identity) ? target : null;
+        } catch (FileSystemException _) {
+            // The file is deleted or in an inaccessible directory.
+            return null;
+        }
+    }
+
+    /** Returns the link to this file in {@code /proc/self/fd}. It has the last name and the attributes of a deleted file too. */
+    Path findDescriptor() throws IOException {
         try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
             for (Path descriptor : descriptors) {
                 try {
-                    Path target = Files.readSymbolicLink(descriptor);
-                    if (target.isAbsolute() && FileListing.Identity.read(target).equals(identity)) {
-                        return target;
+                    if (FileListing.Identity.read(descriptor).equals(identity)) {
+                        return descriptor;
                     }
                 } catch (FileSystemException _) {
-                    // The descriptor was closed, or its file is deleted or in an inaccessible directory.
+                    // Another thread has closed the descriptor.
                 }
             }
         }
-        return null;
+        throw new FileSystemException("/proc/self/fd", null, "no readable descriptor of inode " + identity.inode());
+    }
+
+    /** Returns whether this file and {@code other} have the same first {@code length} bytes. */
+    boolean hasSamePrefix(FileContent other, long length) throws IOException {
+        for (long start = 0; start < length; start += COMPARED_BLOCK_LENGTH) {
+            long end = Math.min(length, start + COMPARED_BLOCK_LENGTH);
+            if (!readRange(start, end).equals(other.readRange(start, end))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     long readSize() throws IOException {
@@ -77,7 +101,8 @@ final class FileContent implements AutoCloseable {
     /** Throws if the file is compressed, UTF-16 or UTF-32. The zero bytes of a hole are no sign of an encoding. */
     void requireSplittable() throws IOException {
         Bytes sample = readRange(0, ENCODING_SAMPLE_LENGTH);
-        Optional<String> problem = UnsplittableInputs.findProblem(sample.slice(0, TornRecords.findHole(sample)));
+        int length = sample.startsWith(ZERO_CODE_UNIT) ? 0 : TornRecords.findHole(sample);
+        Optional<String> problem = UnsplittableInputs.findProblem(sample.slice(0, length));
         if (problem.isPresent()) {
             throw new IOException(problem.get() + ", or exclude it from files.pattern");
         }

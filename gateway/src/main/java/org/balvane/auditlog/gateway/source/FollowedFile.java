@@ -46,6 +46,8 @@ final class FollowedFile {
 
     private long verifierChangeNanos;
     private boolean needsVerification;
+    /** Whether a copy has inherited the records of this file after its deletion. See {@link RenamedOriginal}. */
+    private boolean hasRotationCopy;
 
     FollowedFile(FileSource source, SourceContext context, Path directory, FileCursor cursor) {
         this.source = source;
@@ -85,6 +87,14 @@ final class FollowedFile {
     /** Returns whether this process has seen the file, and has spooled all that it saw. */
     boolean isComplete() {
         return wasObserved && spooler.isFinished();
+    }
+
+    boolean hasRotationCopy() {
+        return hasRotationCopy;
+    }
+
+    void markRotationCopy() {
+        hasRotationCopy = true;
     }
 
     Duration getQuietTime() {

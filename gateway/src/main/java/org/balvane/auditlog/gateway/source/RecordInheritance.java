@@ -14,7 +14,7 @@ import org.balvane.auditlog.gateway.source.FileCursor.Origin;
  * and either a rotation or a timestamp must state that the records are the same. See journal/file-record-identity.md.
  */
 final class RecordInheritance {
-    /** How long a possible rotation copy waits for the truncation of its original, in addition to the time for copying. */
+    /** How long a possible rotation copy waits for the truncation or deletion of its original, in addition to the time for copying. */
     private static final Duration TRUNCATION_TIMEOUT = Duration.ofSeconds(10);
 
     private static final long MIN_COPIED_BYTES_PER_SECOND = 10 << 20;
@@ -40,14 +40,49 @@ final class RecordInheritance {
         if (next == null || cursor.isInherited(next) || next.offset() + next.length() <= decidedEnd) {
             return true;
         }
-        if (cursor.origin == Origin.UNDECIDED && !tryInheritByRotation(content, files)) {
+        if (cursor.origin == Origin.UNDECIDED && !tryInheritByRenaming(content, files)) {
+            return false;
+        }
+        if (cursor.origin == Origin.UNDECIDED && !tryInheritByTruncation(content, files)) {
             return false;
         }
         return cursor.isInherited(next) || tryInheritByTimestamp(content, files);
     }
 
+    /** logrotate's {@code renamecopy} moves the records of a file into a copy. One deletion accounts for one copy. */
+    private boolean tryInheritByRenaming(FileContent content, List<FollowedFile> files)
+            throws IOException, InterruptedException {
+        for (FollowedFile other : files) {
+            RenamedOriginal renamed = other.hasRotationCopy() ? null : RenamedOriginal.findRename(other, cursor);
+            if (renamed == null) {
+                continue;
+            }
+            if (!renamed.isDeleted()) {
+                if (!hasTimedOut() && other.mayStartLike(content)) {
+                    return false;
+                }
+            } else if (renamed.changeMillis() >= Math.max(file.getCreatedMillis(), file.getLastWriteMillis())) {
+                // The original saves all that the copy has, and does so first, because a crash would close it.
+                FileContent original = other.openContent();
+                if (content.readSize() != cursor.size
+                        || (other.getCursor().getSavedEnd() < cursor.size
+                                && (!other.isComplete() || original.readSize() != other.getCursor().size))) {
+                    return false;
+                }
+                if (content.hasSamePrefix(original, cursor.size)) {
+                    other.markRotationCopy();
+                    cursor.origin = Origin.OWN;
+                    inheritRecords(cursor.size, "a file that was renamed and deleted")
+                            .submit();
+                    return true;
+                }
+            }
+        }
+        return true;
+    }
+
     /** logrotate's {@code copytruncate} moves the records of a file into a copy. One truncation accounts for one copy. */
-    private boolean tryInheritByRotation(FileContent content, List<FollowedFile> files)
+    private boolean tryInheritByTruncation(FileContent content, List<FollowedFile> files)
             throws IOException, InterruptedException {
         List<FollowedFile> originals = files.stream()
                 .filter(other -> mayBeRotatedFrom(cursor, other.getCursor()))

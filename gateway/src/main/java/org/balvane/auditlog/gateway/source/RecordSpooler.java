@@ -228,8 +228,8 @@ final class RecordSpooler {
         Bytes data = record.data();
         List<Bytes> parts;
         boolean isTorn = isIncomplete;
-        if (data == null || TornRecords.hasHole(data)) {
-            parts = TornRecords.splitAtHoles(content.openRecord(record));
+        if (data == null || TornRecords.hasHole(data) || TornRecords.startsFileWithHole(record.offset(), data)) {
+            parts = TornRecords.splitAtHoles(record.offset(), content.openRecord(record));
         } else {
             boolean isMalformed = reportMalformed(record);
             parts = TornRecords.splitAtRecordStarts(data, source.format(), isMalformed);

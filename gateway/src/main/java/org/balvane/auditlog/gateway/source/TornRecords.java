@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * then the first record of the restarted writer.
  */
 final class TornRecords {
-    /** A shorter run of zero bytes is data. */
+    /** A shorter run of zero bytes is data, except at the start of a file. */
     private static final int MIN_HOLE_LENGTH = 64;
     /** The time, user, database, process, host and session. Inside a CSV field, the quotes would be doubled. */
     private static final Pattern CSVLOG_START = Pattern.compile(
@@ -34,6 +34,11 @@ final class TornRecords {
 
     static boolean hasHole(Bytes record) {
         return findHole(record) < record.length();
+    }
+
+    /** After a truncation, a writer without {@code O_APPEND} leaves a hole as long as the file was, however short. */
+    static boolean startsFileWithHole(long offset, Bytes record) {
+        return offset == 0 && record.length() > 0 && record.array()[record.offset()] == 0;
     }
 
     /** Returns the index of the first hole in {@code bytes}, or their length if they have none. */
@@ -48,13 +53,13 @@ final class TornRecords {
         return bytes.length();
     }
 
-    /** Returns the parts of {@code record} around its holes, or null if together they are over the entry limit. */
-    static @Nullable List<Bytes> splitAtHoles(InputStream record) throws IOException {
+    /** Returns the parts of the {@code record} at file offset {@code offset} around its holes, or null if together they are over the entry limit. */
+    static @Nullable List<Bytes> splitAtHoles(long offset, InputStream record) throws IOException {
         List<Bytes> parts = new ArrayList<>();
         ByteArrayOutputStream part = new ByteArrayOutputStream();
         byte[] buffer = new byte[64 * 1024];
         long keptLength = 0;
-        long zeroCount = 0;
+        long zeroCount = offset == 0 ? MIN_HOLE_LENGTH : 0;
         for (int length = record.read(buffer); length >= 0; length = record.read(buffer)) {
             for (int i = 0; i < length; i++) {
                 zeroCount = buffer[i] == 0 ? zeroCount + 1 : 0;

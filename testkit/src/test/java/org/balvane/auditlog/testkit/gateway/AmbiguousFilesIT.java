@@ -358,6 +358,37 @@ class AmbiguousFilesIT {
     }
 
     @Test
+    void attributesARenamecopyToOneEqualCopy() throws Exception {
+        FollowedSource source = saveFile("lines", List.of("one"));
+        Path original = Files.move(source.getFile("a.log"), source.getFile("a.log.tmp"));
+        source.appendText("a.log.tmp", "two\n");
+        gateway.expectSource(source, List.of("one", "two"));
+
+        source.appendText("a.log.3", "one\nsix\n");
+        Files.copy(original, source.getFile("a.log.2"));
+        Files.copy(original, source.getFile("a.log.1"));
+        Files.delete(original);
+
+        gateway.expectEntries(source.name(), List.of("one", "two", "one", "six", "one", "two"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void removesAShortHoleThatAWriterLeavesAfterATruncation(int emptyLineCount) throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        try (Writer writer = Files.newBufferedWriter(source.getFile("a.log"))) {
+            writer.append("zero\n").flush();
+            gateway.expectSource(source, List.of("zero"));
+
+            FollowedSource.truncateFile(source.getFile("a.log"), 0);
+            writer.write("\n".repeat(emptyLineCount) + "the first record after the hole\n\0data\n");
+        }
+
+        gateway.expectSource(
+                source, List.of("zero", "the first record after the hole", "\0data"), "file_rewritten", "record_torn");
+    }
+
+    @Test
     void savesEachElementOfAnOpenJsonArrayOnce() throws Exception {
         FollowedSource source = pool.takeSource("jsonlog");
         List<String> records = List.of("{\"id\": 0}", "{\"id\": 1}", "{\"id\": 2}");

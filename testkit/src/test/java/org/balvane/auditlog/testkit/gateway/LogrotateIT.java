@@ -27,8 +27,14 @@ class LogrotateIT {
             "copytruncate,dateext",
             "copytruncate,dateext,extension .log");
 
-    /** These lose what the gateway has not read, so they rotate only while it runs. */
-    private static final List<String> COMPRESSING_OPTIONS = List.of("create,compress", "copytruncate,compress");
+    /** These rotate only while the gateway runs: {@code compress} loses unread records, and only an open file shows a {@code renamecopy}. */
+    private static final List<String> DELETING_OPTIONS = List.of(
+            "create,compress",
+            "copytruncate,compress",
+            "renamecopy",
+            "renamecopy,create,dateext",
+            "renamecopy,compress,delaycompress",
+            "renamecopy,postrotate,sleep 1,endscript");
 
     @TempDir
     Path root;
@@ -39,7 +45,7 @@ class LogrotateIT {
     @Test
     void savesEachRecordOnceThroughRotationsAndADowntime() throws Exception {
         ExternalPrograms.requireProgram("logrotate", "logrotate");
-        for (String options : FollowedSource.concatenateLists(ROTATION_OPTIONS, COMPRESSING_OPTIONS)) {
+        for (String options : FollowedSource.concatenateLists(ROTATION_OPTIONS, DELETING_OPTIONS)) {
             optionsBySource.put(SourcePool.createSource(root, options.replaceAll("\\W+", "-"), "lines"), options);
         }
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
@@ -56,7 +62,7 @@ class LogrotateIT {
             expectRecords(gateway);
 
             gateway.kill();
-            optionsBySource.values().removeAll(COMPRESSING_OPTIONS);
+            optionsBySource.values().removeAll(DELETING_OPTIONS);
             appendRecords(createRecords("unread", 2));
             rotateFiles(4);
             appendRecords(createRecords("daily", 3));
