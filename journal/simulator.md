@@ -153,3 +153,8 @@ seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so r
 | 12 shards of 45 anchor each other, lose all leaders and rotate all keys | Every checker passes |
 
 With the consensus code of `587f5cd4`, all cases passed again, in 25 minutes on two threads: 40,407 receipts with a p50 of 146 ms and a p99 of 1.3 s, and 84 MB/s.
+
+## A restored disk that was never used
+
+Of 20,000 seeds from 1010000000, at 4ee583d5, seed 1010016167 missed P8. One node of four got a backup from before its first vote, and another was cut off. Since ledger version 4 such a disk
+[counts as lost](copied-data-directories.md), so the node rightly waited for three intact peers. The checker still counted it as intact, and now applies the same rule as to a wiped disk.

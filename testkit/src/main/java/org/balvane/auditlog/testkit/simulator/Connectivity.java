@@ -23,7 +23,7 @@ public record Connectivity(MemberSet core, MemberSet minority) {
         for (SimulatedNode node : nodes) {
             if (node.isHonest()
                     && node.isResponsive()
-                    && node.getDisk().isIntact()
+                    && shard.hasIntactDisk(node)
                     && shard.findNode(memberCount + node.getMember()) == null) {
                 core = core.with(node.getMember());
             }

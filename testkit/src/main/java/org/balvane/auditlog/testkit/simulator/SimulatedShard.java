@@ -40,6 +40,7 @@ public final class SimulatedShard {
     private Set<Lie> lies = Set.of();
     private MemberSet membersWithReplacedDisk = MemberSet.EMPTY;
     private BlockHeader newestHeader;
+    private MemberSet reportedMembers = MemberSet.EMPTY;
     private long lastChangeMillis;
     private @Nullable Connectivity connectivity;
 
@@ -85,6 +86,12 @@ public final class SimulatedShard {
     }
 
     /** Returns the highest header that any node has checkpointed. */
+    /** A disk that has never been used is a lost one if the log shows that its member has taken part. */
+    boolean hasIntactDisk(SimulatedNode node) {
+        return node.getDisk().isIntact()
+                && (node.getDisk().getVoteState().length() > 0 || !reportedMembers.contains(node.getMember()));
+    }
+
     public BlockHeader getNewestHeader() {
         return newestHeader;
     }
@@ -285,6 +292,7 @@ public final class SimulatedShard {
         BlockHeader header = certified.header();
         if (header.height() > newestHeader.height()) {
             newestHeader = header;
+            reportedMembers = state.getReportedMembers();
             if (settings.trace != null) {
                 trace("%s is first to checkpoint height %d: epoch %d, term %d, leader %d, tree size %d, handover %s"
                         .formatted(

@@ -51,6 +51,13 @@ class CampaignTest {
                 .doesNotThrowAnyException();
     }
 
+    /** The quorum needs a node whose restored backup predates its first vote. That is a lost disk, so P8 does not apply. */
+    @Test
+    void restoredUnusedDiskDoesNotCountTowardAQuorum() {
+        assertThatCode(() -> RandomRun.run(RandomRun.drawSettings(1010016167, 0, 0)))
+                .doesNotThrowAnyException();
+    }
+
     @Test
     void seedDeterminesEveryMessage() {
         for (long seed = 1; seed <= 10; seed++) {
