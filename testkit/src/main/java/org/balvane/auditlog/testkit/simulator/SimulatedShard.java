@@ -85,13 +85,13 @@ public final class SimulatedShard {
         return workload;
     }
 
-    /** Returns the highest header that any node has checkpointed. */
     /** A disk that has never been used is a lost one if the log shows that its member has taken part. */
     boolean hasIntactDisk(SimulatedNode node) {
         return node.getDisk().isIntact()
                 && (node.getDisk().getVoteState().length() > 0 || !reportedMembers.contains(node.getMember()));
     }
 
+    /** Returns the highest header that any node has checkpointed. */
     public BlockHeader getNewestHeader() {
         return newestHeader;
     }
