@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed leader is replaced as soon as its failure can be told from a pause. */
 class FailoverScenarioTest {
-    private final Scenario scenario = startBusyShard();
+    private Scenario scenario = startBusyShard(Scenario.createSettings(16));
 
     @Test
     void killedLeaderIsReplacedWithoutATimeout() {
@@ -45,6 +46,15 @@ class FailoverScenarioTest {
 
         assertThat(waitMillis).isLessThan(600);
         assertThat(listHandovers()).containsExactly(Handover.DEGRADED);
+    }
+
+    /** Another genesis gives another leader ring. */
+    @Test
+    @ExpectedFailure(message = "to be less than")
+    void leaderWithAStalledDiskHandsOverInTimeWithAnyRing() {
+        scenario = startBusyShard(Scenario.createNewestSettings(16));
+
+        leaderWithASlowDiskHandsOverBeforeAnyTimeout(60_000);
     }
 
     @Test
@@ -143,8 +153,7 @@ class FailoverScenarioTest {
         scenario.assertStableFor(5000);
     }
 
-    private static Scenario startBusyShard() {
-        Settings settings = Scenario.createSettings(16);
+    private static Scenario startBusyShard(Settings settings) {
         settings.producerCount = 16;
         settings.bundleIntervalMillis = 100;
         return new Scenario(settings);
