@@ -114,7 +114,7 @@ final class ClientCommandsIT {
     private List<String> appendThroughPipes(String text, String... options) throws Exception {
         Process process = pipeInput(PIPE, text, options);
         assertThat(process.exitValue()).isZero();
-        return process.inputReader().lines().toList();
+        return process.inputReader(StandardCharsets.UTF_8).lines().toList();
     }
 
     private static void writeLines(Process process, List<String> lines) throws IOException {

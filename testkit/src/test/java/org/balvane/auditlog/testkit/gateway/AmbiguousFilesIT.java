@@ -369,7 +369,14 @@ class AmbiguousFilesIT {
         Files.copy(original, source.getFile("a.log.1"));
         Files.delete(original);
 
-        gateway.expectEntries(source.name(), List.of("one", "two", "one", "six", "one", "two"));
+        // Files that are written within one clock tick are read in either order.
+        GatewayProcess.waitUntil(
+                "six entries", () -> gateway.readOwnEntries(source.name()).size() >= 6);
+        gateway.expectEntries(
+                source.name(),
+                gateway.readOwnEntries(source.name()).get(3).equals("six")
+                        ? List.of("one", "two", "one", "six", "one", "two")
+                        : List.of("one", "two", "one", "two", "one", "six"));
     }
 
     @ParameterizedTest
