@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.UpgradeConsent;
 
 /**
- * The identity of a {@link Replica}.
+ * The identity of a replica.
  *
  * @param signers the member's signing keys; the one that the epoch's configuration names is used. The list may grow
  * @param bootId random and new at every start

@@ -6,7 +6,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.MemberSet;
 
 /**
- * The clock, network and processors of a {@link Replica}. One thread calls the replica and runs every callback; a
+ * The clock, network and processors of a replica. One thread calls the replica and runs every callback; a
  * callback never runs inside the call that registers it.
  */
 public interface ReplicaHost {

@@ -13,7 +13,7 @@ import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disk of a {@link Replica}. Callbacks run on the replica's thread. After a failed write or sync no further
+ * The disk of a replica. Callbacks run on the replica's thread. After a failed write or sync no further
  * callback runs: the owner discards the replica and starts a new one from what the disk holds.
  */
 public interface ReplicaStore {

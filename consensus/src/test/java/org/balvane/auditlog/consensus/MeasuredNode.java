@@ -58,7 +58,7 @@ public final class MeasuredNode {
         window = new BlockWindow(context::getVoterCount, context::getTimeMillis, estimator);
         CertifiedHead head = new CertifiedHead(
                 context, tree, new VoteJournal(context, ScriptedShard.createEmptyState()), context::getTimeMillis);
-        peers = new Peers(context, progress, head, window);
+        peers = new Peers(context, progress, head, window::computeTransferMillis);
         uplink = new Uplink(context, host, tree, peers, estimator, window);
     }
 

@@ -20,6 +20,7 @@ import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;

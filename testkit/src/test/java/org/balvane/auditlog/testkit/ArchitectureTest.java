@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -90,6 +91,14 @@ final class ArchitectureTest {
     }
 
     @Test
+    void consensusHasNoPackageCycle() {
+        slices().matching(ROOT_PACKAGE + ".(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(resideInAnyPackage(getPackages("consensus"))));
+    }
+
+    @Test
     void safetyRulesDependOnNoTuning() {
         String consensus = ROOT_PACKAGE + ".consensus";
         classes()
@@ -105,7 +114,7 @@ final class ArchitectureTest {
                 .resideInAnyPackage(getPackages("consensus.safety", "consensus.runtime"))
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching(consensus + "\\.(Tuning|Replica)")
+                .haveNameMatching(consensus + "\\.Tuning")
                 .check(CLASSES);
     }
 

@@ -84,6 +84,11 @@ public final class BlockWindow {
         return window.getBytes(DeliveryWindow.MIN_BYTES, getPeriodMillis());
     }
 
+    /** Returns the time in which this window moves {@code byteCount} bytes. */
+    public long computeTransferMillis(long byteCount) {
+        return byteCount * getPeriodMillis() / getBytes();
+    }
+
     /**
      * Returns the payload bytes that may be in flight. While blocks take less than the target time the window exceeds what
      * that time needs, so that a new load is soon carried, but a full window queues no longer than the target.

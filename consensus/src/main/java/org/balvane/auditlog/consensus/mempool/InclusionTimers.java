@@ -6,13 +6,13 @@ import java.util.Comparator;
 import java.util.List;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.Heartbeat;
-import org.balvane.auditlog.consensus.pacemaker.Deadline;
-import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.timing.Deadline;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.ledger.LedgerState;
 

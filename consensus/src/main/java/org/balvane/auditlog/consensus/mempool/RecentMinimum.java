@@ -1,7 +1,7 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 
 /** The least value of the last one to two periods of {@link Timeouts#STABLE_MILLIS}. */
 final class RecentMinimum {

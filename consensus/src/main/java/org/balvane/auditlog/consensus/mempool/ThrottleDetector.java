@@ -1,9 +1,9 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /**

@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.pacemaker;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.SlidingSum;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 
 /**
  * Tells a fault of this node from the load of leading, which would impair a successor as well

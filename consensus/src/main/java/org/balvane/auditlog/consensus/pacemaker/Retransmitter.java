@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.safety.CommitVoter;
 import org.balvane.auditlog.consensus.safety.Elector;
 import org.balvane.auditlog.consensus.safety.PrepareVoter;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 

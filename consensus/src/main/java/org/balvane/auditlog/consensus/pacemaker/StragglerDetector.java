@@ -10,6 +10,7 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.MemberSet;
 

@@ -2,9 +2,9 @@ package org.balvane.auditlog.consensus.progress;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Forward;
@@ -63,14 +63,15 @@ public final class Peers implements PeerClaims {
     private final Context context;
     private final ProgressTracker progress;
     private final CertifiedHead head;
-    private final BlockWindow window;
+    private final LongUnaryOperator transferMillis;
     private final List<Peer> peers;
 
-    public Peers(Context context, ProgressTracker progress, CertifiedHead head, BlockWindow window) {
+    /** @param transferMillis the time in which the block window moves a given number of bytes */
+    public Peers(Context context, ProgressTracker progress, CertifiedHead head, LongUnaryOperator transferMillis) {
         this.context = context;
         this.progress = progress;
         this.head = head;
-        this.window = window;
+        this.transferMillis = transferMillis;
         this.peers = Stream.generate(Peer::new).limit(Limits.MAX_MEMBER_COUNT).toList();
         peers.get(context.self).bootId = context.config.bootId();
     }
@@ -132,8 +133,7 @@ public final class Peers implements PeerClaims {
         if (peer.servedUntilMillis > now + SERVED_BURST_MILLIS) {
             return false;
         }
-        peer.servedUntilMillis =
-                Math.max(peer.servedUntilMillis, now) + 1 + byteCount * window.getPeriodMillis() / window.getBytes();
+        peer.servedUntilMillis = Math.max(peer.servedUntilMillis, now) + 1 + transferMillis.applyAsLong(byteCount);
         return true;
     }
 

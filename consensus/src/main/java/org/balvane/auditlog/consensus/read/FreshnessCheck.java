@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.LockRequest;
-import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.PrepareCertificate;
 

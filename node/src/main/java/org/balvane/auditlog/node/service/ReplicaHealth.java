@@ -2,8 +2,8 @@ package org.balvane.auditlog.node.service;
 
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.ReplicaStatus;
+import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.Configuration;
 import org.jspecify.annotations.Nullable;
 

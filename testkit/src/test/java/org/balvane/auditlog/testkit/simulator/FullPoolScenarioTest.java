@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.balvane.auditlog.consensus.Admission;
-import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;

@@ -41,7 +41,7 @@ enum PlantedBug {
     LOCK_FALLS_IN_A_NEW_TERM("consensus.safety.VoteState", "withProof", readFieldAsNull("lock")),
     BUNDLE_SIGNATURES_UNCHECKED("format.Bundle", "isSignedBy", returnBoolean(true)),
     READ_WITHOUT_CONFIRMATION(
-            "consensus.Replica",
+            "consensus.replica.Replica",
             "confirmFreshness",
             replaceBody(code -> code.aload(1)
                     .getstatic(ConstantDescs.CD_Boolean, "TRUE", ConstantDescs.CD_Boolean)
@@ -51,7 +51,7 @@ enum PlantedBug {
                             MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_Object))
                     .return_())),
     EVIDENCE_IGNORED("consensus.safety.Convictions", "accept", replaceBody(CodeBuilder::return_)),
-    APPENDS_ACCEPTED_WITHOUT_A_QUORUM("consensus.Replica", "isAvailable", returnBoolean(true)),
+    APPENDS_ACCEPTED_WITHOUT_A_QUORUM("consensus.replica.Replica", "isAvailable", returnBoolean(true)),
     TIMEOUTS_NEVER_EXPIRE("consensus.pacemaker.Pacemaker", "hasExpired", returnBoolean(false)),
     SNAPSHOTS_IGNORED("consensus.sync.SnapshotSync", "onSnapshot", replaceBody(CodeBuilder::return_)),
     BOOT_ID_REUSED(

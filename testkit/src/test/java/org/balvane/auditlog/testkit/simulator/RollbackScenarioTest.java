@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;

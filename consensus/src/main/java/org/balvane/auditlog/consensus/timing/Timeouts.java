@@ -1,4 +1,4 @@
-package org.balvane.auditlog.consensus.pacemaker;
+package org.balvane.auditlog.consensus.timing;
 
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
@@ -22,7 +22,7 @@ public final class Timeouts {
     private static final int YOUNG_TERM_DIVISOR = 4;
 
     /** A leader keeps its term through a pause of this length. */
-    static final long MAX_PAUSE_MILLIS = 500;
+    public static final long MAX_PAUSE_MILLIS = 500;
 
     /** The bytes that a node sends per payload byte, which is about 2, times a margin of 2. */
     private static final int TRANSFER_FACTOR = 4;
@@ -61,7 +61,7 @@ public final class Timeouts {
     }
 
     /** Like {@link #getMillis}, with the slack that failed terms have used up. */
-    long getUnshortenedMillis(Deadline deadline, long payloadBytes) {
+    public long getUnshortenedMillis(Deadline deadline, long payloadBytes) {
         return Math.max(getMillis(deadline, payloadBytes), computeMillis(deadline, payloadBytes, FailedRun.NONE));
     }
 
@@ -129,29 +129,29 @@ public final class Timeouts {
     }
 
     /** Returns whether this node's work stops its timers, and takes over twice as long as that of some honest peer. */
-    boolean isOwnWorkSlow() {
+    public boolean isOwnWorkSlow() {
         long workMillis = context.getWorkMillis();
         return workMillis >= ProgressTracker.MAX_CURRENT_LAG_MILLIS
                 && estimator.countPeers(heartbeat -> 2L * heartbeat.workMillis() < workMillis)
                         > context.getCommittee().getFaultLimit();
     }
 
-    FailedRun getRun() {
+    public FailedRun getRun() {
         return run;
     }
 
-    void setRun(FailedRun newRun) {
+    public void setRun(FailedRun newRun) {
         run = newRun;
     }
 
     /** Returns whether checkpoints come so often that a live leader sends in every tick. */
-    boolean isShardBusy() {
+    public boolean isShardBusy() {
         return context.getTimeMillis() - treeGrownMillis < ProgressTracker.SILENCE_MILLIS
                 && checkpointGapMillis.get() <= 2 * Context.TICK_MILLIS;
     }
 
     /** Returns the longest silence that a pause of a peer's process explains. */
-    long getSilenceMillis() {
+    public long getSilenceMillis() {
         return Context.TICK_MILLIS + MAX_PAUSE_MILLIS + estimator.getHopMillis();
     }
 

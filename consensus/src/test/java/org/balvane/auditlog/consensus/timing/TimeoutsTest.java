@@ -1,4 +1,4 @@
-package org.balvane.auditlog.consensus.pacemaker;
+package org.balvane.auditlog.consensus.timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

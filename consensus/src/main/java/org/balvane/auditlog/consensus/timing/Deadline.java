@@ -1,4 +1,4 @@
-package org.balvane.auditlog.consensus.pacemaker;
+package org.balvane.auditlog.consensus.timing;
 
 /** What a node waits for, with the number of message delays that it takes under an honest leader. */
 public enum Deadline {

@@ -1,9 +1,9 @@
-package org.balvane.auditlog.consensus.pacemaker;
+package org.balvane.auditlog.consensus.timing;
 
 /** The length of every timeout that can end a term (journal/pacemaker.md). */
-final class TimeoutFunction {
+public final class TimeoutFunction {
     /** Rides out a pause of the leader's process. */
-    static final long FULL_SLACK_MILLIS = 720;
+    public static final long FULL_SLACK_MILLIS = 720;
 
     /** Covers one retransmission. */
     static final long MIN_SLACK_MILLIS = 120;
