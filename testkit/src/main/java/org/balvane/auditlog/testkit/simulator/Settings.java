@@ -19,11 +19,8 @@ public final class Settings {
     public final int memberCount;
     public int shardCount = 1;
 
-    /**
-     * It is part of genesis, so it also decides the leader ring and the lotteries. The default is fixed, so that a new version does not change the run that a
-     * scenario's seed stands for. {@link RandomRun} covers the newest version.
-     */
-    public int initialLedgerVersion = 3;
+    /** It is part of genesis, so it also decides the leader ring and the lotteries. */
+    public int initialLedgerVersion = LedgerVersion.NEWEST;
 
     /** Each member's current consent, which may change during a run. */
     public IntFunction<UpgradeConsent> upgradeConsents = _ -> UpgradeConsent.NONE;

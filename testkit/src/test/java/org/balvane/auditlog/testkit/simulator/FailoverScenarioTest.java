@@ -52,7 +52,7 @@ class FailoverScenarioTest {
     @Test
     @ExpectedFailure(message = "to be less than")
     void leaderWithAStalledDiskHandsOverInTimeWithAnyRing() {
-        scenario = startBusyShard(Scenario.createNewestSettings(16));
+        scenario = startBusyShard(Scenario.createSettings(16));
 
         leaderWithASlowDiskHandsOverBeforeAnyTimeout(60_000);
     }

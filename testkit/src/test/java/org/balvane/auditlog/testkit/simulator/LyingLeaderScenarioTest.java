@@ -191,8 +191,11 @@ class LyingLeaderScenarioTest {
     private static Scenario startWithLyingLeader() {
         Settings settings = Scenario.createSettings(4);
         settings.network = NetworkProfile.LAN;
-        settings.liars = Scenario.findCandidates(settings, 1, 1);
-        return new Scenario(settings);
+        // The first candidate loses its term if it recovers last, so a run without liars shows who will lead.
+        settings.liars = MemberSet.of(new Scenario(settings).shard.getLeader());
+        Scenario scenario = new Scenario(settings);
+        assertThat(settings.liars).containsExactly(scenario.shard.getLeader());
+        return scenario;
     }
 
     private static Scenario startWithSlowFollower(int extraSyncMillis) {

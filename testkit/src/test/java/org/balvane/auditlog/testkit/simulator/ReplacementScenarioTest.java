@@ -14,7 +14,7 @@ class ReplacementScenarioTest {
     @Test
     @ExpectedFailure(message = "the height after the activation")
     void shardOfFourContinuesIfADiskIsLostDuringAReplacement() {
-        Scenario scenario = activateReplacement(Scenario.createNewestSettings(4));
+        Scenario scenario = activateReplacement(Scenario.createSettings(4));
         MemberSet.of(2, 3).forEach(scenario.shard::wipeDisk);
 
         checkProgress(scenario);
@@ -23,9 +23,9 @@ class ReplacementScenarioTest {
     /** The rejected fix: a newcomer's disk counts as intact, like one of a new cluster. */
     @Test
     void anInitializedNewcomerKeepsTheShardRunning() {
-        Scenario scenario = activateReplacement(Scenario.createNewestSettings(4));
+        Scenario scenario = activateReplacement(Scenario.createSettings(4));
         scenario.shard.wipeDisk(2);
-        scenario.shard.replaceDisk(3, new DiskImage(Scenario.createNewestSettings(4), true));
+        scenario.shard.replaceDisk(3, new DiskImage(Scenario.createSettings(4), true));
 
         checkProgress(scenario);
     }
@@ -34,7 +34,7 @@ class ReplacementScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNewcomerThatJoinsAgainAfterALostDiskDoesNotForkTheLogWithALiar(boolean isInitialized) {
-        Settings settings = Scenario.createNewestSettings(4);
+        Settings settings = Scenario.createSettings(4);
         // A stale read would end the run before the fork.
         settings.readIntervalMillis = 1_000_000;
         Scenario scenario = activateReplacement(settings);

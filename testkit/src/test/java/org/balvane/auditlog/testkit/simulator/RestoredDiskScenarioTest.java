@@ -45,7 +45,7 @@ class RestoredDiskScenarioTest {
 
     @Test
     void lostDiskDoesNotCountANodeThatClaimsANewCluster() {
-        Scenario scenario = new Scenario(Scenario.createNewestSettings(4));
+        Scenario scenario = new Scenario(Scenario.createSettings(4));
         scenario.runFor(5000);
         scenario.shard.wipeDisk(0);
         scenario.shard.replaceDisk(1, new DiskImage(scenario.settings, true));
@@ -59,7 +59,7 @@ class RestoredDiskScenarioTest {
 
     @Test
     void memberThatStartsLateForTheFirstTimeCompletesABareQuorum() {
-        Simulation simulation = new Simulation(Scenario.createNewestSettings(4));
+        Simulation simulation = new Simulation(Scenario.createSettings(4));
         simulation.getShards().getFirst().crash(3);
         Scenario scenario = new Scenario(simulation);
         scenario.runFor(10_000);
@@ -70,7 +70,7 @@ class RestoredDiskScenarioTest {
     }
 
     private static Scenario createScenario() {
-        Settings settings = Scenario.createNewestSettings(4);
+        Settings settings = Scenario.createSettings(4);
         // A stale read would end the run before the fork.
         settings.readIntervalMillis = 1_000_000;
         Scenario scenario = new Scenario(settings);

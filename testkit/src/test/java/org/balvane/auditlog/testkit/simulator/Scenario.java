@@ -15,7 +15,6 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.SignedHeader;
@@ -57,13 +56,6 @@ final class Scenario {
         settings.bundleIntervalMillis = 400;
         settings.trace = Boolean.getBoolean("simulator.trace") ? System.out::println : null;
         settings.tracesMessages = Boolean.getBoolean("simulator.trace.messages");
-        return settings;
-    }
-
-    /** For a scenario that needs the rules of the newest ledger version. */
-    static Settings createNewestSettings(int memberCount) {
-        Settings settings = createSettings(memberCount);
-        settings.initialLedgerVersion = LedgerVersion.NEWEST;
         return settings;
     }
 
