@@ -53,7 +53,8 @@ func (chain configurationChain) verifyCheckpoint(c checkpoint, signatures member
 
 func (c *configuration) getNoteKey(member, shard int) (name string, keyID []byte) {
 	name = fmt.Sprintf("%s/%d", c.memberNames[member], shard)
-	keyHash := computeHash([]byte(name), []byte{'\n', 1}, c.signingKeys[member][:])
+	key := c.signingKeys[member]
+	keyHash := computeHash([]byte(name), []byte{'\n', 1}, key[:])
 	return name, keyHash[:4]
 }
 
@@ -82,7 +83,7 @@ func (chain configurationChain) verifyNote(note string) checkpoint {
 		value := decodeBase64(fields[2])
 		require(len(value) >= 5, "the signature of %.70q has %d bytes, expected at least 5", fields[1], len(value))
 		for member, memberName := range configuration.memberNames {
-			if !strings.HasPrefix(fields[1], memberName) {
+			if !configuration.voters.contains(member) || !strings.HasPrefix(fields[1], memberName) {
 				continue
 			}
 			if name, keyID := configuration.getNoteKey(member, result.origin.shard); name == fields[1] && bytes.HasPrefix(value, keyID) {

@@ -18,6 +18,7 @@ type configuration struct {
 	epoch, shardCount      int
 	memberNames            []string
 	adminKeys, signingKeys memberKeys
+	voters                 memberSet
 	revokedClients         map[clientID]bool
 	extension              *extension
 }
@@ -57,17 +58,19 @@ func (d *decoder) readConfiguration() *configuration {
 		return name
 	}
 	skipAuthority := func() { d.readRaw(int(d.readUnsigned(4, 4096))) }
+	c.adminKeys, c.signingKeys = memberKeys{}, memberKeys{}
 	c.memberNames = readList(d, maximumMemberCount, func(d *decoder) string {
 		name, adminKey, signingKey := readName(), d.readPublicKey(), d.readPublicKey()
 		requireUnique(adminKey)
 		requireUnique(signingKey)
-		c.adminKeys, c.signingKeys = append(c.adminKeys, adminKey), append(c.signingKeys, signingKey)
+		member := len(c.adminKeys)
+		c.adminKeys[member], c.signingKeys[member] = adminKey, signingKey
+		c.voters.add(member)
 		skipAuthority()
 		addressCount := len(readList(d, anyCount, (*decoder).readAddress))
 		require(addressCount == c.shardCount, "member %s has %d addresses, expected %d", name, addressCount, c.shardCount)
 		return name
 	})
-	require(len(c.memberNames) >= 4, "%d members, expected at least 4", len(c.memberNames))
 	readList(d, 100, func(*decoder) string {
 		name := readName()
 		skipAuthority()
@@ -78,7 +81,14 @@ func (d *decoder) readConfiguration() *configuration {
 	}
 	if hasExtension {
 		c.extension = d.readExtension()
+		for _, member := range c.extension.retired.listMembers() {
+			require(member < len(c.memberNames), "the retired member %d is not in the configuration", member)
+			delete(c.adminKeys, member)
+			delete(c.signingKeys, member)
+			c.voters.remove(member)
+		}
 	}
+	require(c.voters.countMembers() >= 4, "%d voters, expected at least 4", c.voters.countMembers())
 	c.message = buildMessage(tagConfiguration, d.getBytesSince(start))
 	require(len(c.message) <= 1<<20, "the configuration has %d bytes, expected at most 1 MiB", len(c.message))
 	c.hash = sha256.Sum256(c.message)
@@ -101,8 +111,10 @@ func (chain configurationChain) addSuccessor(next signedConfiguration) configura
 	newest := chain.getNewest()
 	require(next.epoch == newest.epoch+1 && next.previousHash == newest.hash,
 		"the configuration of epoch %d does not follow that of epoch %d", next.epoch, newest.epoch)
-	require(len(next.memberNames) == len(newest.memberNames) && next.shardCount == newest.shardCount,
-		"epoch %d changes the member count or shard_count", next.epoch)
+	require(len(next.memberNames) >= len(newest.memberNames) && next.shardCount == newest.shardCount,
+		"epoch %d drops a member number or changes shard_count", next.epoch)
+	require(next.voters.intersect(newest.voters).countMembers() >= next.signingKeys.getQuorumSize(),
+		"the continuing voters are no quorum of epoch %d", next.epoch)
 	newest.adminKeys.verifyQuorum(next.message, next.signatures)
 	return append(chain[:len(chain):len(chain)], next.configuration)
 }

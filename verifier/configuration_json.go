@@ -42,11 +42,13 @@ func readGenesis(path string) configurationChain {
 	object := readVersionedJSON(path)
 	genesis := parseConfiguration(object.getObject("configuration"))
 	require(genesis.epoch == 0, "genesis has epoch %d, expected 0", genesis.epoch)
+	require(len(genesis.signingKeys) == len(genesis.memberNames), "genesis has retired members")
 	shards := getList[jsonObject](object, "shards")
 	require(len(shards) == genesis.shardCount, "shards has %d elements, expected %d", len(shards), genesis.shardCount)
 	for shard, element := range shards {
 		var expectedKeys []string
-		for member, key := range genesis.signingKeys {
+		for member := range genesis.memberNames {
+			key := genesis.signingKeys[member]
 			name, keyID := genesis.getNoteKey(member, shard)
 			expectedKeys = append(expectedKeys, fmt.Sprintf("%s+%x+%s", name, keyID, encodeBase64(append([]byte{1}, key[:]...))))
 		}

@@ -28,6 +28,7 @@ const (
 	tagCertificateRevocation = 15
 	tagCustody               = 16
 	tagRangeIndex            = 17
+	tagReadiness             = 21
 )
 
 func buildMessage(tag byte, parts ...[]byte) []byte {

@@ -1,25 +1,27 @@
 package main
 
-import "sort"
+import (
+	"encoding/json"
+	"sort"
+)
 
 // extensionFlag is set in the encoded shard_count of a configuration that ends in an Extension.
 const extensionFlag = 0x8000
 
 type extension struct {
-	learners, retired memberSet
-	settings          map[string]uint64
+	retired  memberSet
+	settings map[string]uint64
 }
 
 func (d *decoder) readExtension() *extension {
-	e := &extension{d.readMemberSet(), d.readMemberSet(), map[string]uint64{}}
-	require(e.learners == memberSet{} && e.retired == memberSet{}, "the configuration has learners or retired members")
+	e := &extension{d.readMemberSet(), map[string]uint64{}}
 	previousName := ""
 	for count := d.readUnsigned(4, 64); count > 0; count-- {
 		name := d.readString()
 		require(namePattern.MatchString(name) && name > previousName, "setting %.70q is malformed or out of order", name)
 		e.settings[name], previousName = d.readU64(), name
 	}
-	require(len(e.settings) > 0, "the configuration extension is present but empty")
+	require(len(e.settings) > 0 || e.retired != memberSet{}, "the configuration extension is present but empty")
 	return e
 }
 
@@ -37,9 +39,14 @@ func encodeExtensionJSON(configuration jsonObject) []byte {
 		return nil
 	}
 	object := configuration.getObject("extension")
-	require(len(getList[any](object, "learners"))+len(getList[any](object, "retired")) == 0, "the configuration has learners or retired members")
+	var retired memberSet
+	for _, number := range getList[json.Number](object, "retired") {
+		member := parseDecimal(number.String())
+		require(member < maximumMemberCount, "the retired member %d is not below %d", member, maximumMemberCount)
+		retired.add(int(member))
+	}
 	settings := object.getObject("settings")
-	if len(settings) == 0 {
+	if len(settings) == 0 && retired == (memberSet{}) {
 		return nil
 	}
 	var names []string
@@ -47,7 +54,7 @@ func encodeExtensionJSON(configuration jsonObject) []byte {
 		names = append(names, name)
 	}
 	sort.Strings(names)
-	output := new(encoder).writeMemberSet(memberSet{}).writeMemberSet(memberSet{}).writeInt(len(names), 4).output
+	output := new(encoder).writeMemberSet(retired).writeInt(len(names), 4).output
 	for _, name := range names {
 		output = appendUnsigned(appendBytes(output, []byte(name)), settings.getUnsigned(name), 8)
 	}

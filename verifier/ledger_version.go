@@ -10,6 +10,7 @@ const (
 	firstVersionWithCutoffs         = 4
 	firstVersionWithReported        = 4
 	firstVersionWithExtension       = 4
+	firstVersionWithMemberChanges   = 4
 	genesisVersionPrefix            = "ledger-version"
 )
 

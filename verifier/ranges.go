@@ -82,6 +82,18 @@ func (s *rangeSeries) appendRange(r rangeDescriptor, statement []byte) {
 	s.statements.appendLeaf(hashLeaf(statement))
 }
 
+func (c *configuration) getRequiredHolderCount() int {
+	quorumSize := c.signingKeys.getQuorumSize()
+	return quorumSize + (len(c.signingKeys)-quorumSize+1)/2
+}
+
+// verifyHolders verifies that the voters of next hold enough of the coded history.
+func (r certifiedRanges) verifyHolders(next *configuration) {
+	holderCount := r.holders.intersect(next.voters).countMembers()
+	require(r.coded.statements.size == 0 || holderCount >= next.getRequiredHolderCount(),
+		"%d voters of epoch %d hold the coded history, expected %d", holderCount, next.epoch, next.getRequiredHolderCount())
+}
+
 func (c indexCertificate) applyRecord(state *shardState, header *blockHeader) {
 	require(state.ledgerVersion >= firstVersionWithRanges, "ledger version %d has no index certificates", state.ledgerVersion)
 	require(c.epoch == header.epoch, "the index certificate has epoch %d, expected %d", c.epoch, header.epoch)
@@ -97,9 +109,9 @@ func (c custodyCertificate) applyRecord(state *shardState, header *blockHeader) 
 	require(hasPolicy && state.reputation.timeMillis-c.descriptor.timeMillis >= max(int(fullCopyMillis), minimumFullCopyMillis),
 		"no policy allows coding range %d at log time %d", c.descriptor.number, state.reputation.timeMillis)
 	memberCount, quorumSize := len(newest.signingKeys), newest.signingKeys.getQuorumSize()
-	require(c.memberCount == memberCount && c.dataCount == quorumSize-(memberCount-1)/3,
+	require(c.memberCount == len(newest.memberNames) && c.dataCount == quorumSize-(memberCount-1)/3,
 		"range %d has a code of %d of %d fragments", c.descriptor.number, c.dataCount, c.memberCount)
-	holderCount := quorumSize + (memberCount-quorumSize+1)/2
+	holderCount := newest.getRequiredHolderCount()
 	require(len(c.signatures) >= holderCount, "range %d has %d holders, expected at least %d", c.descriptor.number, len(c.signatures), holderCount)
 	newest.signingKeys.verifyQuorum(buildMessage(tagCustody, state.origin.encodeBinary(), c.custody), c.signatures)
 	state.ranges.coded.appendRange(c.descriptor, c.custody)

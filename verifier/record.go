@@ -76,6 +76,10 @@ func (d *decoder) readRecord() record {
 		return certificateRevocation{d.readCertificateHolder(), d.readInt64(), d.getBytesSince(start), d.readPublicKey(), d.readSignature()}
 	case 9:
 		return d.readCustodyCertificate()
+	case 14:
+		return pendingConfiguration{d.readSignedConfiguration(), d.getBytesSince(start)}
+	case 15:
+		return d.readReadiness()
 	default:
 		require(tag == 10, "record tag %d is unknown", tag)
 		return indexCertificate{d.readRangeDescriptor(), d.readU32(), d.getBytesSince(start), d.readMemberSignatures()}
@@ -181,11 +185,17 @@ func (e evidence) applyRecord(state *shardState, _ *blockHeader) {
 func (next signedConfiguration) applyRecord(state *shardState, _ *blockHeader) {
 	state.verifyExtension(next.configuration)
 	previous := state.chain.getNewest()
+	if state.pending != nil || next.changesVoters(previous) {
+		state.activatePendingChange(next.configuration)
+	}
 	state.chain = state.chain.addSuccessor(next)
-	for member, name := range next.memberNames {
-		if name != previous.memberNames[member] {
-			state.reputation.members[member] = memberReputation{score: initialScore}
+	for member, name := range previous.memberNames {
+		isReplaced := name != next.memberNames[member]
+		if previous.voters.contains(member) && (isReplaced || !next.voters.contains(member)) {
 			state.ranges.holders.remove(member)
+		}
+		if isReplaced {
+			state.reputation.members[member] = memberReputation{score: initialScore}
 			for number := 0; number <= next.shardCount; number++ {
 				delete(state.cutoffs, certificateHolder{member, number})
 			}

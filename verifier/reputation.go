@@ -47,19 +47,27 @@ type reputation struct {
 	graceEndWindow     int
 	backoff            backoff
 	termStartWindow    int
+	voters             memberSet // Of the newest configuration. It is not in the section.
 }
 
 func createTally(memberCount int) *tally {
 	return &tally{freshCounts: make([]byte, memberCount), laggingCounts: make([]byte, memberCount)}
 }
 
-func createReputation(memberCount int) *reputation {
+func createReputation(genesis *configuration) *reputation {
 	r := &reputation{turnaround: initialScore}
+	r.setVoters(genesis)
+	return r
+}
+
+// setVoters discards the open tallies, and adds the new member numbers of c.
+func (r *reputation) setVoters(c *configuration) {
+	memberCount := len(c.memberNames)
+	r.voters, r.clocksMillis = c.voters, nil
 	r.tallies = []*tally{createTally(memberCount), createTally(memberCount), createTally(memberCount)}
 	for len(r.members) < memberCount {
 		r.members = append(r.members, memberReputation{score: initialScore})
 	}
-	return r
 }
 
 func (d *decoder) readScore() score     { return score{d.readU8(), d.readBool()} }
@@ -76,7 +84,7 @@ func (d *decoder) readReputation(memberCount int) *reputation {
 		readList(d, uint64(memberCount), func(d *decoder) memberReputation {
 			return memberReputation{d.readScore(), d.readBool(), int(d.readUnsigned(1, maximumStrikeCount)), d.readInt64()}
 		}),
-		d.readScore(), d.readInt64(), d.readBackoff(), d.readInt64(),
+		d.readScore(), d.readInt64(), d.readBackoff(), d.readInt64(), memberSet{},
 	}
 	require(len(r.tallies) == 3 && len(r.members) == memberCount, "section 2 has %d tallies and %d members", len(r.tallies), len(r.members))
 	return r
@@ -132,18 +140,24 @@ func (m memberReputation) getSuspensionEndWindow() int {
 
 func getFaultLimit(memberCount int) int { return (memberCount - 1) / 3 }
 
-// applyReport counts a report in the block with the given header. Its observer is a member.
+// addObserver notes that a voter or learner has reported on window, and returns that window's tally.
+func (r *reputation) addObserver(member, window int) *tally {
+	age := r.window - window
+	require(age >= 0 && age < len(r.tallies), "the report is for window %d, and window %d is open", window, r.window)
+	t := r.tallies[age]
+	require(!t.observers.contains(member), "member %d reports twice for window %d", member, window)
+	t.observers.add(member)
+	return t
+}
+
+// applyReport counts a report in the block with the given header. Its observer is a voter.
 func (r *reputation) applyReport(report report, header *blockHeader, quorumSize int) {
-	age, memberCount := r.window-report.window, len(r.members)
-	require(age >= 0 && age < len(r.tallies), "the report is for window %d, and window %d is open", report.window, r.window)
-	t, majority := r.tallies[age], (memberCount-1)/2+1
-	require(!t.observers.contains(report.observer), "member %d reports twice for window %d", report.observer, report.window)
-	t.observers.add(report.observer)
+	t, majority := r.addObserver(report.observer, report.window), (r.voters.countMembers()-1)/2+1
 
 	var rated memberSet
 	countRatings := func(members memberSet, counts []byte, applyVerdict func(*score)) {
 		for _, member := range members.listMembers() {
-			require(member < memberCount && !rated.contains(member), "the report rates %d twice, or that is no member", member)
+			require(r.voters.contains(member) && !rated.contains(member), "the report rates %d twice, or that is no member", member)
 			rated.add(member)
 			if member == report.observer {
 				continue
@@ -165,14 +179,14 @@ func (r *reputation) applyReport(report report, header *blockHeader, quorumSize 
 		}
 	}
 
-	if age > 0 {
+	if report.window < r.window {
 		return
 	}
 	r.clocksMillis = append(r.clocksMillis, report.clockMillis)
 	sort.Ints(r.clocksMillis)
 	if len(r.clocksMillis) == quorumSize {
 		r.window, r.timeMillis = r.window+1, max(r.timeMillis, r.clocksMillis[quorumSize/2])
-		r.tallies, r.clocksMillis = []*tally{createTally(memberCount), r.tallies[0], r.tallies[1]}, nil
+		r.tallies, r.clocksMillis = []*tally{createTally(len(r.members)), r.tallies[0], r.tallies[1]}, nil
 	}
 }
 
@@ -199,7 +213,8 @@ func (r *reputation) startTerm(parent *blockHeader, leader int) {
 // computeGate ignores any suspension of exemptMember.
 func (r *reputation) computeGate(exemptMember int) (eligible, banned memberSet) {
 	var failing []int
-	for number, m := range r.members {
+	for _, number := range r.voters.listMembers() {
+		m := r.members[number]
 		if m.isBanned {
 			banned.add(number)
 			continue
@@ -219,7 +234,7 @@ func (r *reputation) computeGate(exemptMember int) (eligible, banned memberSet) 
 		a, b := r.members[failing[i]], r.members[failing[j]]
 		return getRank(a) < getRank(b) || getRank(a) == getRank(b) && a.getSuspensionEndWindow() > b.getSuspensionEndWindow()
 	})
-	faultLimit := getFaultLimit(len(r.members))
+	faultLimit := getFaultLimit(r.voters.countMembers())
 	exclusionLimit := max(0, min(faultLimit, len(eligible.listMembers())-faultLimit-1))
 	for _, number := range failing[:min(len(failing), exclusionLimit)] {
 		eligible.remove(number)

@@ -51,14 +51,15 @@ func (key publicKey) isSignatureValid(message, signature []byte) bool {
 	return ed25519.Verify(key[:], message, signature)
 }
 
-// memberKeys holds one key per member, indexed by member number.
-type memberKeys []publicKey
+// memberKeys holds one key per voter, by member number.
+type memberKeys map[int]publicKey
 
 func (keys memberKeys) getQuorumSize() int { return 2*len(keys)/3 + 1 }
 
 func (keys memberKeys) verifySignature(member int, message, signature []byte) {
-	require(member < len(keys), "signer %d is not below the member count %d", member, len(keys))
-	require(keys[member].isSignatureValid(message, signature), "the signature of member %d is invalid", member)
+	key, isVoter := keys[member]
+	require(isVoter, "signer %d is no voter", member)
+	require(key.isSignatureValid(message, signature), "the signature of member %d is invalid", member)
 }
 
 func (keys memberKeys) verifyQuorum(message []byte, signatures memberSignatures) {

@@ -22,6 +22,7 @@ type shardState struct {
 	ranges        certifiedRanges
 	cutoffs       map[certificateHolder]int
 	reported      memberSet
+	pending       *pendingChange
 }
 
 // revocation has the epoch of its record, and the number of its member's earlier ones.
@@ -41,7 +42,7 @@ func readStart(d *decoder, genesis configurationChain) *shardState {
 func createGenesisState(genesis configurationChain, shardOrigin origin) *shardState {
 	s := &shardState{origin: shardOrigin, chain: genesis, clientKeys: map[clientID]publicKey{}, producers: map[producerID]producerState{}}
 	s.revocations, s.anchors = map[clientID]revocation{}, map[int]anchorPosition{}
-	s.reputation = createReputation(len(genesis[0].memberNames))
+	s.reputation = createReputation(genesis[0])
 	s.setLedgerVersion(genesis.getInitialLedgerVersion())
 	s.verifyExtension(genesis[0])
 	s.cutoffs = map[certificateHolder]int{}
@@ -83,12 +84,16 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	if s.ledgerVersion >= firstVersionWithCutoffs {
 		expectedCount += 2
 	}
+	if s.ledgerVersion >= firstVersionWithMemberChanges {
+		expectedCount++
+	}
 	require(len(sections) == expectedCount, "the state has %d sections, expected %d", len(sections), expectedCount)
 	for d := (&decoder{sections[1]}); len(d.remaining) > 0; {
 		shard := d.readInt64()
 		s.anchors[shard] = anchorPosition{d.readU32(), d.readInt64()}
 	}
 	s.reputation = decodeAll(sections[2], func(d *decoder) *reputation { return d.readReputation(memberCount) })
+	s.reputation.voters = newest.voters
 	if s.ledgerVersion == onlyVersionWithRoundTrips {
 		s.centrality = decodeAll(sections[memberSectionsEnd], func(d *decoder) *centrality { return d.readCentrality(memberCount) })
 	}
@@ -98,6 +103,9 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	if s.ledgerVersion >= firstVersionWithCutoffs {
 		s.restoreCutoffs(sections[memberSectionsEnd+1])
 		s.reported = decodeAll(sections[memberSectionsEnd+2], (*decoder).readMemberSet)
+	}
+	if s.ledgerVersion >= firstVersionWithMemberChanges && len(sections[memberSectionsEnd+3]) > 0 {
+		s.pending = decodeAll(sections[memberSectionsEnd+3], (*decoder).readPendingChange)
 	}
 	for member, section := range sections[3+2*memberCount : memberSectionsEnd] {
 		for d := (&decoder{section}); len(d.remaining) > 0; {

@@ -47,6 +47,9 @@ func (s *shardState) encodeSections() (sections [][]byte) {
 	if s.ledgerVersion >= firstVersionWithCutoffs {
 		sections = append(sections, s.encodeCutoffs(), new(encoder).writeMemberSet(s.reported).output)
 	}
+	if s.ledgerVersion >= firstVersionWithMemberChanges {
+		sections = append(sections, s.pending.encodeSection())
+	}
 	return sections
 }
 

@@ -18,6 +18,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertificateHolder;
 import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
@@ -36,9 +37,12 @@ import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Payload;
+import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.Readiness;
 import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
@@ -231,6 +235,46 @@ final class VectorGenerator {
         chain.appendRecords(List.of(certificates.signCustody(second, 4)));
     }
 
+    /** Member 4 joins, which raises the quorum to 4, and leaves again. */
+    private void writeMemberChangeCases() throws IOException {
+        TestReports reports = new TestReports(cluster, chain);
+        SignedConfiguration addition = chain.signMemberChange(1, MemberSet.EMPTY);
+        addInvalidRecord("addition-that-is-not-pending", addition);
+        chain.appendRecords(List.of(new PendingConfiguration(addition)));
+        reports.appendWindows(1, MemberSet.EMPTY);
+        addInvalidRecord("addition-before-readiness", addition);
+        addInvalidRecord(
+                "readiness-by-another-member",
+                Readiness.sign(
+                        chain.getOrigin(),
+                        4,
+                        addition.configuration().epoch(),
+                        reports.getOpenWindow(),
+                        cluster.signingKeys.getFirst()));
+        chain.appendRecords(List.of(chain.signReadiness(4)));
+        chain.appendRecords(List.of(addition));
+        chain.appendEntries(new ProducerId(4, 0, 0), chain.createEntries(2, 20));
+        addReceipt("quorum-of-the-previous-epoch", signNewestReceipt(MemberSet.of(0, 1, 2)), false);
+
+        SignedConfiguration removal = chain.signMemberChange(0, MemberSet.of(4));
+        chain.appendRecords(List.of(new PendingConfiguration(removal)));
+        reports.appendWindows(1, MemberSet.EMPTY);
+        chain.appendRecords(List.of(removal));
+        chain.appendEntries(2, 20);
+        addInvalidRecord("certificate-of-retired-member", chain.issueCertificate(new ClientId(4, 1)));
+        addReceipt("retired-signer-in-quorum", signNewestReceipt(MemberSet.of(0, 1, 4)), false);
+        addReceipt("retired-signer-beside-quorum", signNewestReceipt(MemberSet.of(0, 1, 2, 4)), true);
+    }
+
+    private Receipt signNewestReceipt(MemberSet signers) {
+        Receipt receipt = TestLogs.createReceipts(chain).getLast();
+        Map<Integer, Signature> signatures = cluster.sign(
+                        receipt.certified().checkpoint().getSignedMessage(), cluster.signingKeys.size())
+                .toMap();
+        signatures.keySet().removeIf(member -> !signers.contains(member));
+        return withSignatures(receipt, MemberSignatures.of(signatures));
+    }
+
     private void writeRevocationCases() throws IOException {
         ProducerId producer = new ProducerId(3, 5, 0);
         ClientId client = producer.getClientId();
@@ -292,7 +336,14 @@ final class VectorGenerator {
                 chain,
                 block,
                 new Snapshot(
-                        cluster.certify(block.header()),
+                        new CertifiedHeader(
+                                block.header(),
+                                cluster.sign(
+                                        block.header().toCheckpoint().getSignedMessage(),
+                                        chain.getState()
+                                                .getConfigurations()
+                                                .getNewest()
+                                                .getQuorum())),
                         previous.frontier(),
                         previous.configurations(),
                         previous.state()));
@@ -303,7 +354,7 @@ final class VectorGenerator {
         return new BlockBuilder(chain.getState(), chain.getState().getHeader().leadership());
     }
 
-    /** Builds four epochs with every other kind of control record, a handover and two producers. */
+    /** Builds six epochs with every other kind of control record, a handover and two producers. */
     private void buildLog() throws IOException {
         chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
         chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
@@ -313,6 +364,7 @@ final class VectorGenerator {
         chain.appendEntries(new ProducerId(2, 7, 1), chain.createEntries(3, 20));
         TestLogs.rotateSigningKeys(cluster, List.of(chain));
         chain.appendEntries(3, 20);
+        writeMemberChangeCases();
         chain.appendRecords(List.of(chain.signSettings(SETTINGS)));
         chain.appendEntries(3, 20);
         writeRangeCases();

@@ -72,9 +72,9 @@ final class VectorsTest {
         "v2/upgraded, 23",
         "v3/new, 27",
         "v3/upgraded, 27",
-        "v4/new, 27",
-        "v4/upgraded, 27",
-        "v4/previous, 27"
+        "v4/new, 31",
+        "v4/upgraded, 31",
+        "v4/previous, 31"
     })
     void acceptsLogsOfLaterLedgerVersions(String set, int leafCount) throws IOException {
         assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())
@@ -111,6 +111,10 @@ final class VectorsTest {
         "certificate-revocation-before-upgrade, precedes ledger version 4",
         "certificate-revocation-by-another-member, invalid signature",
         "repeated-custody, does not follow",
+        "addition-that-is-not-pending, is not the pending one",
+        "addition-before-readiness, was never ready",
+        "readiness-by-another-member, invalid signature of a readiness",
+        "certificate-of-retired-member, member 4 is no voter",
         "extension-before-upgrade, a configuration extension precedes ledger version 4",
         "round-trips-after-version-3, only ledger version 3 has round trips"
     })

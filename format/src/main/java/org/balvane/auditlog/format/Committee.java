@@ -42,7 +42,7 @@ public record Committee(Origin origin, Configuration configuration, SignatureVer
     }
 
     public boolean isSignedByAdmin(int member, Bytes message, Signature signature) {
-        return hasSlot(member)
+        return isVoter(member)
                 && verifier.verify(configuration.members().get(member).adminKey(), message, signature);
     }
 

@@ -30,14 +30,13 @@ public record Configuration(
         FormatException.checkRange("member count", members.size(), Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
         FormatException.checkRange("auditor count", auditors.size(), 0, MAX_AUDITOR_COUNT);
         FormatException.checkRange("revoked client count", revokedClients.size(), 0, MAX_REVOKED_CLIENT_COUNT);
-        MemberSet nonVoters = extension.learners().union(extension.retired());
-        if (!extension.learners().intersect(extension.retired()).isEmpty()
-                || !nonVoters.subtract(MemberSet.ofAll(members.size())).isEmpty()) {
-            throw new FormatException("the learners are " + extension.learners() + " and the retired members "
-                    + extension.retired() + "; expected distinct member numbers below " + members.size());
+        MemberSet retired = extension.retired();
+        if (!retired.subtract(MemberSet.ofAll(members.size())).isEmpty()) {
+            throw new FormatException(
+                    "the retired members are " + retired + "; expected numbers below " + members.size());
         }
         FormatException.checkRange(
-                "voter count", members.size() - nonVoters.size(), Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
+                "voter count", members.size() - retired.size(), Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
         Set<Object> identifiers = new HashSet<>();
         for (Member member : members) {
             FormatException.checkRange(
@@ -105,19 +104,17 @@ public record Configuration(
 
     /** Returns the members whose signatures count toward a quorum. */
     public MemberSet getVoters() {
-        return MemberSet.ofAll(members.size()).subtract(extension.learners()).subtract(extension.retired());
+        return MemberSet.ofAll(members.size()).subtract(extension.retired());
     }
 
-    /** Returns the bound of the member numbers, which also covers learners and retired members. No threshold may depend on it. */
+    /** Returns the bound of the member numbers, which also covers retired members. No threshold may depend on it. */
     public int getSlotCount() {
         return members.size();
     }
 
     /** Returns n. */
     public int getVoterCount() {
-        return members.size()
-                - extension.learners().size()
-                - extension.retired().size();
+        return members.size() - extension.retired().size();
     }
 
     public int getQuorum() {
@@ -135,10 +132,7 @@ public record Configuration(
     }
 
     public boolean isVoter(int member) {
-        return member >= 0
-                && member < members.size()
-                && !extension.learners().contains(member)
-                && !extension.retired().contains(member);
+        return member >= 0 && member < members.size() && !extension.retired().contains(member);
     }
 
     /** Returns the bytes that members sign and that {@link #computeHash} covers. */

@@ -55,14 +55,19 @@ public final class ConfigurationChain {
         if (next.epoch() != previous.epoch() + 1 || !next.previousHash().equals(newestHash)) {
             return "the configuration of epoch " + next.epoch() + " does not follow epoch " + previous.epoch();
         }
-        return next.shardCount() == previous.shardCount()
-                        && next.getSlotCount() == previous.getSlotCount()
-                        && next.getVoters().equals(previous.getVoters())
+        if (next.shardCount() != previous.shardCount() || next.getSlotCount() < previous.getSlotCount()) {
+            return "the configuration of epoch " + next.epoch() + " changes the shard count or drops a member number";
+        }
+        // Newcomers may never come, and the others must then be able to run the shard and to retire them.
+        int continuingCount = next.getVoters().intersect(previous.getVoters()).size();
+        return continuingCount >= next.getQuorum()
                 ? null
-                : "the configuration of epoch " + next.epoch() + " changes the member count, the voters or shard count";
+                : "only " + continuingCount + " of the " + next.getVoterCount() + " members of epoch " + next.epoch()
+                        + " vote in epoch " + previous.epoch() + "; expected its quorum of " + next.getQuorum()
+                        + ", so add the newcomers in several changes";
     }
 
-    /** Returns this chain with one more epoch. The voters and the shard count are fixed at genesis. */
+    /** Returns this chain with one more epoch. */
     public ConfigurationChain extend(SignedConfiguration successor) throws VerificationException {
         Configuration previous = getNewest();
         Configuration next = successor.configuration();

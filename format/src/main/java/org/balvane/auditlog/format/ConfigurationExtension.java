@@ -9,12 +9,10 @@ import java.util.TreeMap;
 /**
  * The part of a {@link Configuration} that needs ledger version 4. An empty one is not encoded, so it changes no hash.
  *
- * @param learners the members that follow the log and do not vote yet
  * @param retired the member numbers whose occupants have left
  * @param settings the policies that a quorum agreed on, by name. A new name needs no new encoding
  */
-public record ConfigurationExtension(MemberSet learners, MemberSet retired, SortedMap<String, Long> settings)
-        implements Encodable {
+public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> settings) implements Encodable {
     public static final ConfigurationExtension EMPTY = ofSettings(Map.of());
 
     private static final int MAX_SETTING_COUNT = 64;
@@ -31,12 +29,11 @@ public record ConfigurationExtension(MemberSet learners, MemberSet retired, Sort
     }
 
     public static ConfigurationExtension ofSettings(Map<String, Long> settings) {
-        return new ConfigurationExtension(MemberSet.EMPTY, MemberSet.EMPTY, new TreeMap<>(settings));
+        return new ConfigurationExtension(MemberSet.EMPTY, new TreeMap<>(settings));
     }
 
     /** Reads an extension that is present, and therefore not empty. */
     static ConfigurationExtension readFrom(Decoder decoder) {
-        MemberSet learners = MemberSet.readFrom(decoder);
         MemberSet retired = MemberSet.readFrom(decoder);
         List<Map.Entry<String, Long>> entries = decoder.readList(
                 "setting", MAX_SETTING_COUNT, input -> Map.entry(input.readString("name", 63), input.readU64()));
@@ -45,20 +42,24 @@ public record ConfigurationExtension(MemberSet learners, MemberSet retired, Sort
         if (!List.copyOf(settings.entrySet()).equals(entries)) {
             throw new FormatException("the settings are " + entries + "; expected distinct names in ascending order");
         }
-        ConfigurationExtension extension = new ConfigurationExtension(learners, retired, settings);
+        ConfigurationExtension extension = new ConfigurationExtension(retired, settings);
         if (extension.isEmpty()) {
             throw new FormatException("the configuration extension is present but empty");
         }
         return extension;
     }
 
+    public ConfigurationExtension withRetired(MemberSet newRetired) {
+        return new ConfigurationExtension(newRetired, settings);
+    }
+
     public boolean isEmpty() {
-        return learners.isEmpty() && retired.isEmpty() && settings.isEmpty();
+        return retired.isEmpty() && settings.isEmpty();
     }
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.write(learners).write(retired).writeU32(settings.size());
+        encoder.write(retired).writeU32(settings.size());
         settings.forEach((name, value) -> encoder.writeString(name).writeI64(value));
     }
 }

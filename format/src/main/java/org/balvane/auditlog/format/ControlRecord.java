@@ -11,7 +11,9 @@ public sealed interface ControlRecord extends Encodable
                 LedgerUpgrade,
                 Revocation,
                 CustodyCertificate,
-                IndexCertificate {
+                IndexCertificate,
+                PendingConfiguration,
+                Readiness {
     TaggedCodec<ControlRecord> CODEC = new TaggedCodec<ControlRecord>("control record")
             .register(0, Election.class, Election::readFrom)
             .register(1, ClientCertificate.class, ClientCertificate::readFrom)
@@ -23,5 +25,7 @@ public sealed interface ControlRecord extends Encodable
             .register(7, ClientRevocation.class, ClientRevocation::readFrom)
             .register(8, CertificateRevocation.class, CertificateRevocation::readFrom)
             .register(9, CustodyCertificate.class, CustodyCertificate::readFrom)
-            .register(10, IndexCertificate.class, IndexCertificate::readFrom);
+            .register(10, IndexCertificate.class, IndexCertificate::readFrom)
+            .register(14, PendingConfiguration.class, PendingConfiguration::readFrom)
+            .register(15, Readiness.class, Readiness::readFrom);
 }

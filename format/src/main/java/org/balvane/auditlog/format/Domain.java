@@ -22,7 +22,8 @@ public enum Domain {
     LOTTERY_TICKET(14),
     CERTIFICATE_REVOCATION(15),
     CUSTODY(16),
-    RANGE_INDEX(17);
+    RANGE_INDEX(17),
+    READINESS(21);
 
     public static final int FORMAT_VERSION = 1;
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Real keys and a genesis for tests. Addresses and TLS authorities are placeholders. */
 public final class TestCluster {
@@ -25,23 +26,28 @@ public final class TestCluster {
     }
 
     private TestCluster(int memberCount, int shardCount, Hash nonce) {
-        List<Member> members = new ArrayList<>();
-        for (int i = 0; i < memberCount; i++) {
-            adminKeys.add(Ed25519.generate());
-            signingKeys.add(Ed25519.generate());
-            members.add(new Member(
-                    "member-" + i,
-                    adminKeys.get(i).getPublicKey(),
-                    signingKeys.get(i).getPublicKey(),
-                    Bytes.EMPTY,
-                    Collections.nCopies(shardCount, "127.0.0.1:" + (9000 + i))));
-        }
+        List<Member> members = Stream.generate(() -> createMember(shardCount))
+                .limit(memberCount)
+                .toList();
         chain = ConfigurationChain.fromGenesis(new Configuration(0, nonce, shardCount, members, List.of(), List.of()));
     }
 
+    /** Returns a member with the next number, and adds its keys. */
+    public Member createMember(int shardCount) {
+        int number = adminKeys.size();
+        adminKeys.add(Ed25519.generate());
+        signingKeys.add(Ed25519.generate());
+        return new Member(
+                "member-" + number,
+                adminKeys.get(number).getPublicKey(),
+                signingKeys.get(number).getPublicKey(),
+                Bytes.EMPTY,
+                Collections.nCopies(shardCount, "127.0.0.1:" + (9000 + number)));
+    }
+
     /** Returns genesis with members that do not vote. No chain accepts it. */
-    public Configuration createConfigurationWith(MemberSet learners, MemberSet retired) {
-        return chain.getNewest().withExtension(new ConfigurationExtension(learners, retired, new TreeMap<>()));
+    public Configuration createConfigurationWith(MemberSet retired) {
+        return chain.getNewest().withExtension(new ConfigurationExtension(retired, new TreeMap<>()));
     }
 
     /** Signs {@code message} with the signing keys of the first {@code signerCount} members. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,7 +17,7 @@ final class VotersTest {
     private static final Bytes MESSAGE = Bytes.fromUtf8("message");
 
     private final TestCluster cluster = new TestCluster(7, 1);
-    private final Configuration configuration = cluster.createConfigurationWith(MemberSet.of(6), MemberSet.of(0, 3));
+    private final Configuration configuration = cluster.createConfigurationWith(MemberSet.of(0, 3, 6));
     private final Committee committee = new Committee(cluster.chain.getOrigin(0), configuration, Ed25519.VERIFIER);
 
     @Test
@@ -49,29 +50,26 @@ final class VotersTest {
     }
 
     @Test
-    void rejectsOverlappingOrUnknownNonVotersAndTooFewVoters() {
-        assertThatThrownBy(() -> cluster.createConfigurationWith(MemberSet.of(1), MemberSet.of(1)))
-                .hasMessageContaining("distinct member numbers");
-        assertThatThrownBy(() -> cluster.createConfigurationWith(MemberSet.of(7), MemberSet.EMPTY))
+    void rejectsUnknownRetiredMembersAndTooFewVoters() {
+        assertThatThrownBy(() -> cluster.createConfigurationWith(MemberSet.of(7)))
                 .hasMessageContaining("below 7");
-        assertThatThrownBy(() -> cluster.createConfigurationWith(MemberSet.EMPTY, MemberSet.ofAll(4)))
+        assertThatThrownBy(() -> cluster.createConfigurationWith(MemberSet.ofAll(4)))
                 .hasMessageContaining("voter count");
     }
 
     @Test
-    void chainAcceptsNoLearnerOrRetiredMember() {
-        Configuration next = new Configuration(
-                1,
-                cluster.chain.getNewestHash(),
-                1,
-                configuration.members(),
-                List.of(),
-                List.of(),
-                configuration.extension());
-
-        assertThat(cluster.chain.findSuccessorViolation(next)).contains("the voters");
+    void genesisHasNoRetiredMember() {
         assertThatThrownBy(() -> ConfigurationChain.fromGenesis(configuration))
                 .hasMessageContaining("voter count of genesis");
+    }
+
+    @Test
+    void continuingVotersMustBeAQuorumOfTheSuccessor() {
+        assertThat(findViolation(7, MemberSet.of(0, 3, 6))).isNull();
+        assertThat(findViolation(10, MemberSet.EMPTY)).isNull();
+        assertThat(findViolation(11, MemberSet.EMPTY)).contains("only 7 of the 11");
+        assertThat(findViolation(10, MemberSet.of(0))).contains("only 6 of the 9");
+        assertThat(findViolation(6, MemberSet.EMPTY)).contains("drops a member number");
     }
 
     @ParameterizedTest
@@ -90,5 +88,17 @@ final class VotersTest {
             signatures.put(signer, cluster.signingKeys.get(signer).sign(MESSAGE));
         }
         return MemberSignatures.of(signatures);
+    }
+
+    private @Nullable String findViolation(int slotCount, MemberSet retired) {
+        List<Member> members = new TestCluster(slotCount, 1).chain.getNewest().members();
+        return cluster.chain.findSuccessorViolation(new Configuration(
+                1,
+                cluster.chain.getNewestHash(),
+                1,
+                members,
+                List.of(),
+                List.of(),
+                ConfigurationExtension.EMPTY.withRetired(retired)));
     }
 }

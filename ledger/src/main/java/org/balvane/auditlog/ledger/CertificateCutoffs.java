@@ -38,7 +38,7 @@ public final class CertificateCutoffs {
     @Nullable
     String findViolation(CertificateRevocation revocation, Configuration configuration) {
         CertificateHolder holder = revocation.holder();
-        if (holder.member() >= configuration.getSlotCount() || holder.number() > configuration.shardCount()) {
+        if (!configuration.isVoter(holder.member()) || holder.number() > configuration.shardCount()) {
             return holder + " is not in the configuration";
         }
         if (!revocation

@@ -68,6 +68,17 @@ public record CertifiedRanges(RangeSeries indexed, RangeSeries coded, MemberSet 
                 certificate.signatures().signers());
     }
 
+    /** Returns why the voters of {@code next} hold too little of the coded history, or null. */
+    @Nullable
+    String findChangeViolation(Configuration next) {
+        MemberSet remaining = holders.intersect(next.getVoters());
+        int requiredCount = CodeParameters.getRequiredHolderCount(next);
+        return coded.getCount() == 0 || remaining.size() >= requiredCount
+                ? null
+                : "of the next voters, only " + remaining + " hold their fragments of the coded history; expected "
+                        + requiredCount;
+    }
+
     CertifiedRanges withoutHolder(int member) {
         return new CertifiedRanges(indexed, coded, holders.without(member));
     }

@@ -13,6 +13,7 @@ import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.PublicKey;
@@ -23,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revokedClients an index of the newest configuration's list
  */
-record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients) {
+record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients, MemberSet voters) {
     static ClientRegistry create(List<MemberClients> members, Configuration configuration) {
-        return new ClientRegistry(members, new HashSet<>(configuration.revokedClients()));
+        return new ClientRegistry(members, new HashSet<>(configuration.revokedClients()), configuration.getVoters());
     }
 
     @Nullable
@@ -71,7 +72,7 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
     @Nullable
     String findViolation(ClientCertificate certificate) {
         ClientId client = certificate.client();
-        if (client.member() >= members.size() || revokedClients.contains(client) || isRevokedByMember(client)) {
+        if (!voters.contains(client.member()) || revokedClients.contains(client) || isRevokedByMember(client)) {
             return client + " is revoked or belongs to no member";
         }
         if (findKey(client) != null) {
@@ -106,7 +107,7 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
     @Nullable
     String findViolation(ClientRevocation revocation, Configuration configuration) {
         ClientId client = revocation.client();
-        if (client.member() >= members.size() || isRevokedByMember(client)) {
+        if (!voters.contains(client.member()) || isRevokedByMember(client)) {
             return client + " is already revoked or belongs to no member";
         }
         int epoch = configuration.epoch();
@@ -140,18 +141,22 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
     /** Unregisters the keys that {@code next} revokes, and those whose issuing admin key or member it retires. */
     ClientRegistry withConfiguration(Configuration previous, Configuration next) {
         Set<ClientId> revoked = new HashSet<>(next.revokedClients());
-        List<MemberClients> updated = IntStream.range(0, members.size())
+        List<MemberClients> updated = IntStream.range(0, next.getSlotCount())
                 .mapToObj(member -> {
+                    if (member >= members.size()) {
+                        return MemberClients.EMPTY;
+                    }
                     Member before = previous.members().get(member);
                     Member after = next.members().get(member);
-                    boolean sameIssuer = before.name().equals(after.name())
+                    boolean sameIssuer = next.isVoter(member)
+                            && before.name().equals(after.name())
                             && before.adminKey().equals(after.adminKey());
                     MemberClients clients = members.get(member);
                     return clients.withKeys(clients.keys()
                             .filterKeys(number -> sameIssuer && !revoked.contains(new ClientId(member, (int) number))));
                 })
                 .toList();
-        return new ClientRegistry(updated, revoked);
+        return new ClientRegistry(updated, revoked, next.getVoters());
     }
 
     @Nullable
@@ -175,6 +180,6 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
     private ClientRegistry withMember(int member, MemberClients clients) {
         List<MemberClients> updated = new ArrayList<>(members);
         updated.set(member, clients);
-        return new ClientRegistry(updated, revokedClients);
+        return new ClientRegistry(updated, revokedClients, voters);
     }
 }

@@ -22,7 +22,9 @@ public enum LedgerRule {
     /** The state names the members that have reported on a window after the first. */
     REPORTED_MEMBERS(4),
     /** Members certify the key indexes of ranges, and their custody of coded ones. */
-    CERTIFIED_RANGES(4);
+    CERTIFIED_RANGES(4),
+    /** A successor may change the voters, after it has been pending. */
+    MEMBER_CHANGES(4);
 
     private final int firstVersion;
     private final int lastVersion;

@@ -24,10 +24,12 @@ import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Revocation;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
@@ -119,6 +121,39 @@ public final class LedgerState {
     /** Returns the configurations activated so far, including by this block. */
     public ConfigurationChain getConfigurations() {
         return contents.configurations();
+    }
+
+    /** Returns the logged successor that waits for its voters, or null. */
+    public @Nullable SignedConfiguration getPendingConfiguration() {
+        PendingChange pending = contents.pending();
+        return pending == null ? null : pending.successor();
+    }
+
+    /** Returns the voters of the pending configuration that do not vote yet. */
+    public MemberSet getLearners() {
+        PendingChange pending = contents.pending();
+        return pending == null
+                ? MemberSet.EMPTY
+                : pending.getLearners(getConfigurations().getNewest());
+    }
+
+    /** Returns the pending configuration if the next block could activate it and every learner is ready, or null. */
+    public @Nullable SignedConfiguration findDueConfiguration() {
+        SignedConfiguration successor = getPendingConfiguration();
+        return successor != null
+                        && getLearners()
+                                .subtract(contents.reputation().windows().getObservers())
+                                .isEmpty()
+                        && isAdmissible(successor)
+                ? successor
+                : null;
+    }
+
+    /** Returns the record that takes the shard one step toward {@code successor}. */
+    public ControlRecord createSuccessorRecord(SignedConfiguration successor) {
+        return contents.pending() == null && contents.changesVoters(successor.configuration())
+                ? new PendingConfiguration(successor)
+                : successor;
     }
 
     /** Returns the newest ledger version activated so far, including by this block. */
@@ -260,6 +295,9 @@ public final class LedgerState {
     }
 
     public Standing getStanding(int member) {
+        if (!getConfigurations().getNewest().isVoter(member)) {
+            return new Standing(0, false, false, 0, getLearners().contains(member) ? "joining" : "retired");
+        }
         LedgerSummary summary = header.summary();
         // The members that a REMOTE handover omits from the header still pass the gate.
         Gate gate = header.handover() == Handover.REMOTE

@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Readiness;
 import org.balvane.auditlog.format.Report;
 
 /** The scores, strikes and bans of one shard; docs/reputation.md states the rules. */
@@ -72,6 +73,17 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
                 parent.isTermRenewedBy(leader)
                         ? policy.withRenewedTerm(window)
                         : policy.withNewTerm(window, leaderEligible));
+    }
+
+    Reputation withReadiness(Readiness readiness) {
+        return new Reputation(windows.withLearner(readiness.member(), readiness.window()), members, policy);
+    }
+
+    /** Discards the open tallies, whose majorities and quorum are those of the former voters. */
+    Reputation withOtherVoters(int slotCount) {
+        List<MemberReputation> extended = new ArrayList<>(members);
+        extended.addAll(Collections.nCopies(slotCount - members.size(), MemberReputation.INITIAL));
+        return new Reputation(windows.withEmptyTallies(slotCount), extended, policy);
     }
 
     boolean canRenewTerm() {

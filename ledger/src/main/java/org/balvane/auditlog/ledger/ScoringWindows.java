@@ -43,18 +43,39 @@ record ScoringWindows(long openWindow, long timeMillis, List<WindowTally> tallie
             return "observer " + report.observer() + " of epoch " + observation.epoch() + " is not a member of epoch "
                     + configuration.epoch();
         }
-        if (observation.window() > openWindow || observation.window() <= openWindow - TALLY_COUNT) {
-            return "a report is for window " + observation.window() + "; the open window is " + openWindow;
-        }
-        if (getTally(observation.window()).observers().contains(report.observer())) {
-            return "member " + report.observer() + " has already reported for window " + observation.window();
-        }
         MemberSet rated = observation.fresh().union(observation.lagging());
         if (rated.size() != observation.fresh().size() + observation.lagging().size()
                 || !rated.subtract(configuration.getVoters()).isEmpty()) {
             return "the report of member " + report.observer() + " rates a member twice or rates a non-member";
         }
-        return null;
+        return findObserverViolation(report.observer(), observation.window());
+    }
+
+    /** Returns why {@code member} cannot report on {@code window}, or null. */
+    @Nullable
+    String findObserverViolation(int member, long window) {
+        if (window > openWindow || window <= openWindow - TALLY_COUNT) {
+            return "a report is for window " + window + "; the open window is " + openWindow;
+        }
+        return getTally(window).observers().contains(member)
+                ? "member " + member + " has already reported for window " + window
+                : null;
+    }
+
+    /** Returns the voters and learners that have reported on any of the windows. */
+    MemberSet getObservers() {
+        return tallies.stream().map(WindowTally::observers).reduce(MemberSet.EMPTY, MemberSet::union);
+    }
+
+    /** A learner rates nobody, and its clock does not count. */
+    ScoringWindows withLearner(int member, long window) {
+        List<WindowTally> newTallies = new ArrayList<>(tallies);
+        newTallies.set((int) (openWindow - window), getTally(window).withObserver(member));
+        return new ScoringWindows(openWindow, timeMillis, newTallies, clocksMillis);
+    }
+
+    ScoringWindows withEmptyTallies(int slotCount) {
+        return new ScoringWindows(openWindow, timeMillis, createInitial(slotCount).tallies, List.of());
     }
 
     WindowTally getTally(long window) {

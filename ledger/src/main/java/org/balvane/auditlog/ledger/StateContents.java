@@ -28,6 +28,8 @@ import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.Readiness;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -46,7 +48,8 @@ record StateContents(
         ClientRegistry clients,
         CertifiedRanges ranges,
         CertificateCutoffs cutoffs,
-        MemberSet reported) {
+        MemberSet reported,
+        @Nullable PendingChange pending) {
     private static final int REPUTATION_SECTION_INDEX = 2;
     private static final int FIRST_MEMBER_SECTION_INDEX = 3;
 
@@ -68,7 +71,8 @@ record StateContents(
                 ClientRegistry.create(Collections.nCopies(slotCount, MemberClients.EMPTY), configuration),
                 CertifiedRanges.EMPTY,
                 CertificateCutoffs.EMPTY,
-                MemberSet.EMPTY);
+                MemberSet.EMPTY,
+                null);
     }
 
     /** The inverse of {@link #toSections}, for sections that match a certified state hash. */
@@ -89,7 +93,9 @@ record StateContents(
         int cutoffsIndex = rangesIndex + (hasRanges ? 1 : 0);
         boolean hasReported = LedgerRule.REPORTED_MEMBERS.isActiveIn(version);
         int reportedIndex = cutoffsIndex + (hasCutoffs ? 1 : 0);
-        int sectionCount = reportedIndex + (hasReported ? 1 : 0);
+        boolean hasPending = LedgerRule.MEMBER_CHANGES.isActiveIn(version);
+        int pendingIndex = reportedIndex + (hasReported ? 1 : 0);
+        int sectionCount = pendingIndex + (hasPending ? 1 : 0);
         FormatException.checkRange("section count", sections.size(), sectionCount, sectionCount);
         if (!rules.equals(encodeRules(configurations, version))) {
             throw new VerificationException("the snapshot's configurations end at epoch " + configurations.getEpoch()
@@ -121,7 +127,8 @@ record StateContents(
                 hasCutoffs ? new CertificateCutoffs(sections.get(cutoffsIndex)) : CertificateCutoffs.EMPTY,
                 hasReported
                         ? Decoder.decode(sections.get(reportedIndex).getBytes(), MemberSet::readFrom)
-                        : MemberSet.EMPTY);
+                        : MemberSet.EMPTY,
+                hasPending ? PendingChange.fromSection(sections.get(pendingIndex)) : null);
     }
 
     List<Section> toSections() {
@@ -150,6 +157,9 @@ record StateContents(
         if (LedgerRule.REPORTED_MEMBERS.isActiveIn(version)) {
             sections.add(new Section(reported.encode()));
         }
+        if (LedgerRule.MEMBER_CHANGES.isActiveIn(version)) {
+            sections.add(pending == null ? Section.EMPTY : pending.section());
+        }
         return sections;
     }
 
@@ -176,7 +186,13 @@ record StateContents(
             case ClientCertificate certificate -> clients.findViolation(certificate);
             case Report report -> findReportViolation(report);
             case Evidence evidence -> findEvidenceViolation(evidence);
-            case SignedConfiguration signed -> findSuccessorViolation(signed.configuration());
+            case SignedConfiguration signed -> findActivationViolation(signed.configuration());
+            case PendingConfiguration announced ->
+                findPendingViolation(announced.successor().configuration());
+            case Readiness readiness ->
+                pending == null
+                        ? "no configuration is pending"
+                        : pending.findViolation(readiness, configurations.getNewest(), reputation.windows());
             case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
             case LedgerUpgrade upgrade -> findUpgradeViolation(upgrade);
             case ClientRevocation revocation -> findRevocationViolation(revocation);
@@ -217,6 +233,14 @@ record StateContents(
             }
             case Evidence evidence -> evidence.verify(configurations);
             case SignedConfiguration signed -> configurations.extend(signed);
+            case PendingConfiguration announced -> configurations.extend(announced.successor());
+            case Readiness readiness -> {
+                if (pending == null
+                        || !readiness.isAuthentic(new Committee(origin, pending.getNext(), committee.verifier()))) {
+                    throw new VerificationException(
+                            "the readiness of member " + readiness.member() + " has an invalid signature");
+                }
+            }
             case Anchor anchor ->
                 anchor.certified()
                         .verify(
@@ -247,6 +271,9 @@ record StateContents(
             case Evidence evidence ->
                 withReputation(reputation.updateMember(evidence.getAccused(), MemberReputation::withBan));
             case SignedConfiguration signed -> withConfigurations(configurations.extend(signed));
+            case PendingConfiguration announced ->
+                withPending(PendingChange.create(announced.successor(), getOpenWindow()));
+            case Readiness readiness -> withReputation(reputation.withReadiness(readiness));
             case Anchor anchor ->
                 new StateContents(
                         origin,
@@ -258,7 +285,8 @@ record StateContents(
                         clients,
                         ranges,
                         cutoffs,
-                        reported);
+                        reported,
+                        pending);
             case LedgerUpgrade upgrade -> withVersion(upgrade.version());
             case CustodyCertificate certificate -> withRanges(ranges.withCertificate(certificate));
             case IndexCertificate certificate -> withRanges(ranges.withCertificate(certificate));
@@ -279,7 +307,8 @@ record StateContents(
                 clients,
                 ranges,
                 cutoffs,
-                reported);
+                reported,
+                pending);
     }
 
     StateContents withClients(ClientRegistry newClients) {
@@ -293,7 +322,8 @@ record StateContents(
                 newClients,
                 ranges,
                 cutoffs,
-                reported);
+                reported,
+                pending);
     }
 
     /** Starts the term of {@code leader} after {@code parent}. */
@@ -345,7 +375,8 @@ record StateContents(
                 clients,
                 newRanges,
                 cutoffs,
-                reported);
+                reported,
+                pending);
     }
 
     private StateContents withCutoffs(CertificateCutoffs newCutoffs) {
@@ -359,7 +390,8 @@ record StateContents(
                 clients,
                 ranges,
                 newCutoffs,
-                reported);
+                reported,
+                pending);
     }
 
     private StateContents withReported(MemberSet newReported) {
@@ -373,7 +405,23 @@ record StateContents(
                 clients,
                 ranges,
                 cutoffs,
-                newReported);
+                newReported,
+                pending);
+    }
+
+    private StateContents withPending(PendingChange newPending) {
+        return new StateContents(
+                origin,
+                version,
+                configurations,
+                anchors,
+                reputation,
+                centrality,
+                clients,
+                ranges,
+                cutoffs,
+                reported,
+                newPending);
     }
 
     private long getOpenWindow() {
@@ -391,7 +439,8 @@ record StateContents(
                 clients,
                 ranges,
                 cutoffs,
-                reported);
+                reported,
+                pending);
     }
 
     private StateContents withVersion(int newVersion) {
@@ -405,7 +454,8 @@ record StateContents(
                 clients,
                 ranges,
                 cutoffs,
-                reported);
+                reported,
+                pending);
         return next.hasCentrality() && !hasCentrality()
                 ? next.withCentrality(centrality.withNewTenure(getOpenWindow()))
                 : next;
@@ -435,13 +485,16 @@ record StateContents(
     private StateContents withConfigurations(ConfigurationChain extended) {
         Configuration previous = configurations.getNewest();
         Configuration next = extended.getNewest();
-        Reputation updated = reputation;
+        Reputation updated = changesVoters(next) ? reputation.withOtherVoters(next.getSlotCount()) : reputation;
         CertifiedRanges updatedRanges = ranges;
         CertificateCutoffs updatedCutoffs = cutoffs;
-        for (int member = 0; member < next.getSlotCount(); member++) {
+        for (int member = 0; member < previous.getSlotCount(); member++) {
+            // A learner that takes a retired number may be a holder already.
+            if (previous.isVoter(member) && (!next.isVoter(member) || isReplaced(member, previous, next))) {
+                updatedRanges = updatedRanges.withoutHolder(member);
+            }
             if (isReplaced(member, previous, next)) {
                 updated = updated.updateMember(member, _ -> MemberReputation.INITIAL);
-                updatedRanges = updatedRanges.withoutHolder(member);
                 updatedCutoffs = updatedCutoffs.withoutMember(member);
             }
         }
@@ -455,7 +508,8 @@ record StateContents(
                 clients.withConfiguration(previous, next),
                 updatedRanges,
                 updatedCutoffs,
-                reported);
+                reported,
+                null);
     }
 
     /** Returns section 0: the newest configuration's hash and, unless it is the oldest, {@code version}. */
@@ -470,6 +524,36 @@ record StateContents(
         return decoder.getRemainingLength() == 0
                 ? LedgerVersion.OLDEST
                 : LedgerVersion.checkSupported(decoder.readU16());
+    }
+
+    /** Returns whether {@code next} must be pending before it activates. */
+    boolean changesVoters(Configuration next) {
+        Configuration current = configurations.getNewest();
+        return next.getSlotCount() != current.getSlotCount()
+                || !next.getVoters().equals(current.getVoters());
+    }
+
+    private @Nullable String findActivationViolation(Configuration next) {
+        if (pending == null) {
+            String violation = findSuccessorViolation(next);
+            return violation == null && changesVoters(next)
+                    ? "the configuration of epoch " + next.epoch() + " changes the voters, and is not pending"
+                    : violation;
+        }
+        if (!next.equals(pending.getNext())) {
+            return "another configuration of epoch " + pending.getNext().epoch() + " is pending";
+        }
+        String delay = pending.findDelay(configurations.getNewest(), reputation.windows());
+        return delay == null ? ranges.findChangeViolation(next) : delay;
+    }
+
+    private @Nullable String findPendingViolation(Configuration next) {
+        if (!LedgerRule.MEMBER_CHANGES.isActiveIn(version)) {
+            return "ledger version " + version + " has fixed voters; see 'auditlog upgrade status'";
+        }
+        return pending == null && changesVoters(next)
+                ? findSuccessorViolation(next)
+                : "a configuration is pending already, or that of epoch " + next.epoch() + " changes no voter";
     }
 
     private @Nullable String findSuccessorViolation(Configuration next) {
@@ -513,7 +597,7 @@ record StateContents(
     private @Nullable String findEvidenceViolation(Evidence evidence) {
         int accused = evidence.getAccused();
         if (!isKnownScope(evidence.first().header().origin(), evidence.getEpoch())
-                || accused >= reputation.members().size()) {
+                || !configurations.getConfiguration(evidence.getEpoch()).isVoter(accused)) {
             return "the evidence against member " + accused + " names an unknown member, shard or epoch";
         }
         if (reputation.members().get(accused).banned()) {

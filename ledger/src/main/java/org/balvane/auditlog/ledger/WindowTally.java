@@ -43,6 +43,10 @@ record WindowTally(MemberSet observers, Bytes freshCounts, Bytes laggingCounts, 
                 responsiveCount + (ratesLeader && !observation.leaderSlow() ? 1 : 0));
     }
 
+    WindowTally withObserver(int member) {
+        return new WindowTally(observers.with(member), freshCounts, laggingCounts, slowCount, responsiveCount);
+    }
+
     WindowTally withoutLeaderCounts() {
         return new WindowTally(observers, freshCounts, laggingCounts, 0, 0);
     }

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.ledger;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -36,6 +36,7 @@ import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Readiness;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
@@ -97,7 +98,9 @@ public final class TestChain {
         return new CertifiedHeader(
                 header,
                 signWithQuorum(
-                        signingKeys.get((int) height - 1), header.toCheckpoint().getSignedMessage()));
+                        header.epoch(),
+                        signingKeys.get((int) height - 1),
+                        header.toCheckpoint().getSignedMessage()));
     }
 
     public Snapshot createSnapshot(long height) {
@@ -121,7 +124,7 @@ public final class TestChain {
         BlockId lock = parent.height() == 0 || parent.epoch() < epoch
                 ? null
                 : getState().getId();
-        List<TermVote> votes = IntStream.range(0, getQuorum())
+        List<TermVote> votes = Arrays.stream(selectQuorum(epoch).toArray())
                 .mapToObj(voter -> TermVote.sign(getOrigin(), candidacy, voter, lock, cluster.signingKeys.get(voter)))
                 .toList();
         return new Election(
@@ -129,7 +132,8 @@ public final class TestChain {
                 votes,
                 lock == null
                         ? null
-                        : new PrepareCertificate(lock, cluster.sign(lock.getPrepareMessage(getOrigin()), getQuorum())));
+                        : new PrepareCertificate(
+                                lock, signWithQuorum(epoch, cluster.signingKeys, lock.getPrepareMessage(getOrigin()))));
     }
 
     /** Appends one block with random entries of producer 0.0.0. */
@@ -153,8 +157,7 @@ public final class TestChain {
     public Block append(List<? extends ControlRecord> records, List<Bundle> bundles, Handover handover) {
         BlockHeader parent = getState().getHeader();
         if (parent.height() == 0 || parent.handover() != Handover.NONE) {
-            startTerm(new LeaderRing(getOrigin(), MemberSet.ofAll(cluster.signingKeys.size()))
-                    .getCandidate(parent, parent.term() + 1));
+            startTerm(new LeaderRing(getOrigin(), getVoters()).getCandidate(parent, parent.term() + 1));
         }
         return appendBlock(buildBlock(getState().getHeader().leadership(), records, bundles, handover));
     }
@@ -175,7 +178,38 @@ public final class TestChain {
     public SignedConfiguration signSettings(Map<String, Long> settings) {
         Configuration current = getState().getConfigurations().getNewest();
         return signConfiguration(
-                current.members(), current.revokedClients(), ConfigurationExtension.ofSettings(settings));
+                current.members(),
+                current.revokedClients(),
+                ConfigurationExtension.ofSettings(settings)
+                        .withRetired(current.extension().retired()));
+    }
+
+    /** Returns a successor with {@code addedCount} new members of the cluster, and without {@code removed}. */
+    public SignedConfiguration signMemberChange(int addedCount, MemberSet removed) {
+        Configuration current = getState().getConfigurations().getNewest();
+        return signConfiguration(
+                Stream.concat(
+                                current.members().stream(),
+                                Stream.generate(() -> cluster.createMember(current.shardCount()))
+                                        .limit(addedCount))
+                        .toList(),
+                current.revokedClients(),
+                current.extension().withRetired(current.extension().retired().union(removed)));
+    }
+
+    /** Returns the readiness of {@code learner} in the open window. */
+    public Readiness signReadiness(int learner) {
+        LedgerState state = getState();
+        return Readiness.sign(
+                getOrigin(),
+                learner,
+                state.getConfigurations().getEpoch() + 1,
+                state.getHeader().summary().window(),
+                cluster.signingKeys.get(learner));
+    }
+
+    public MemberSet getVoters() {
+        return getState().getConfigurations().getNewest().getVoters();
     }
 
     private SignedConfiguration signConfiguration(
@@ -189,14 +223,16 @@ public final class TestChain {
                 chain.getNewest().auditors(),
                 revokedClients,
                 extension);
-        return new SignedConfiguration(next, signWithQuorum(cluster.adminKeys, next.getSignedMessage()));
+        return new SignedConfiguration(
+                next, signWithQuorum(chain.getEpoch(), cluster.adminKeys, next.getSignedMessage()));
     }
 
     /** Returns a quorum's activation of ledger {@code version} in the newest epoch. */
     public LedgerUpgrade signUpgrade(int version) {
         LedgerUpgrade upgrade =
                 new LedgerUpgrade(getState().getConfigurations().getEpoch(), version, MemberSignatures.EMPTY);
-        return upgrade.withSignatures(cluster.sign(upgrade.getSignedMessage(getOrigin()), getQuorum()));
+        return upgrade.withSignatures(
+                signWithQuorum(upgrade.epoch(), cluster.signingKeys, upgrade.getSignedMessage(getOrigin())));
     }
 
     public ClientRevocation signRevocation(ClientId client) {
@@ -293,13 +329,18 @@ public final class TestChain {
         return block;
     }
 
-    private int getQuorum() {
-        return cluster.chain.getNewest().getQuorum();
+    private MemberSet selectQuorum(int epoch) {
+        Configuration configuration = getState().getConfigurations().getConfiguration(epoch);
+        MemberSet voters = configuration.getVoters();
+        return voters.filter(member -> voters.getRank(member) < configuration.getQuorum());
     }
 
-    private MemberSignatures signWithQuorum(List<Ed25519> keys, Bytes message) {
+    private MemberSignatures signWithQuorum(int epoch, List<Ed25519> keys, Bytes message) {
+        MemberSet signers = selectQuorum(epoch);
         return new MemberSignatures(
-                MemberSet.ofAll(getQuorum()),
-                keys.stream().limit(getQuorum()).map(key -> key.sign(message)).toList());
+                signers,
+                Arrays.stream(signers.toArray())
+                        .mapToObj(member -> keys.get(member).sign(message))
+                        .toList());
     }
 }

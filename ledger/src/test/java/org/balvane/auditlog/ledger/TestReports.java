@@ -1,9 +1,9 @@
 package org.balvane.auditlog.ledger;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
@@ -33,7 +33,7 @@ public final class TestReports {
 
     /** Returns every member's report; each rates as fresh the members that {@code getLagging} does not name. */
     public List<Report> signWindow(IntFunction<MemberSet> getLagging) {
-        return IntStream.range(0, cluster.signingKeys.size())
+        return Arrays.stream(chain.getVoters().toArray())
                 .mapToObj(observer -> sign(observer, getLagging.apply(observer), false, getClockMillis()))
                 .toList();
     }
@@ -53,7 +53,7 @@ public final class TestReports {
                         state.getConfigurations().getEpoch(),
                         getOpenWindow(),
                         clockMillis,
-                        MemberSet.ofAll(cluster.signingKeys.size()).subtract(lagging),
+                        chain.getVoters().subtract(lagging),
                         lagging,
                         state.getHeader().term(),
                         leaderSlow,

@@ -17,8 +17,7 @@ final class VoterRulesTest {
     private static final MemberSet VOTERS = MemberSet.of(1, 4, 5, 8);
 
     private final TestCluster cluster = new TestCluster(10, 1);
-    private final Configuration configuration =
-            cluster.createConfigurationWith(MemberSet.of(9), MemberSet.of(0, 2, 3, 6, 7));
+    private final Configuration configuration = cluster.createConfigurationWith(MemberSet.of(0, 2, 3, 6, 7, 9));
     private final TestChain chain = new TestChain(cluster, 0);
     private final Reputation initial = Reputation.createInitial(10);
 

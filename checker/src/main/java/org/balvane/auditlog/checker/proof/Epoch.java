@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -31,6 +32,7 @@ public final class Epoch {
     final byte[] previousHash;
     final byte[] message;
     final List<Member> members = new ArrayList<>();
+    final BitSet voters = new BitSet();
     private final int shardCount;
 
     Epoch(Input input) {
@@ -47,10 +49,9 @@ public final class Epoch {
         }
         skipStrings(input, 2 * input.readU32());
         input.readSlice(6 * input.readU32());
+        voters.set(0, members.size());
         if (hasExtension) {
-            ProofException.requireTrue(
-                    Arrays.equals(input.readRaw(2 * MEMBER_SET_LENGTH), new byte[2 * MEMBER_SET_LENGTH]),
-                    "a configuration has learners or retired members");
+            voters.andNot(input.readMemberSet());
             for (int settingCount = input.readU32(); settingCount > 0; settingCount--) {
                 skipStrings(input, 1);
                 input.readU64();
@@ -89,7 +90,7 @@ public final class Epoch {
         }
         if (json.has("extension")) {
             // Every member of genesis votes.
-            output.write(new byte[2 * MEMBER_SET_LENGTH]);
+            output.write(new byte[MEMBER_SET_LENGTH]);
             JsonNode settings = json.get("extension").required("settings");
             output.writeInt(settings.size());
             for (String name : new TreeSet<>(settings.propertyNames())) {
@@ -108,8 +109,9 @@ public final class Epoch {
         return Hashes.formatHex(Hashes.computeHash(message));
     }
 
+    /** Returns the number of voters. */
     public int getMemberCount() {
-        return members.size();
+        return voters.cardinality();
     }
 
     public int getShardCount() {
@@ -139,13 +141,26 @@ public final class Epoch {
                 "invalid signature of " + subject);
     }
 
+    /** Reads a SignedConfiguration, and throws unless it extends this one. */
+    Epoch readSuccessor(Input input) {
+        Epoch next = new Epoch(input);
+        ProofException.requireTrue(
+                next.number == number + 1 && Arrays.equals(next.previousHash, Hashes.computeHash(message)),
+                "a configuration does not extend the chain");
+        ProofException.requireTrue(
+                next.voters.stream().filter(voters::get).count() >= computeQuorum(next.getMemberCount()),
+                "the continuing voters are no quorum of epoch " + next.number);
+        verifyQuorum(next.message, input.readMemberSignatures(), Member::adminKey);
+        return next;
+    }
+
     Member getMember(int member) {
-        ProofException.requireTrue(member < members.size(), "unknown member " + member);
+        ProofException.requireTrue(voters.get(member), "member " + member + " is no voter");
         return members.get(member);
     }
 
     void verifyQuorum(byte[] signedMessage, Map<Integer, byte[]> signatures, Function<Member, byte[]> selectKey) {
-        int quorum = computeQuorum(members.size());
+        int quorum = computeQuorum(getMemberCount());
         ProofException.requireTrue(signatures.size() >= quorum, signatures.size() + " signers; expected " + quorum);
         signatures.forEach((member, signature) ->
                 verifySignature(selectKey.apply(getMember(member)), signedMessage, signature, "member " + member));

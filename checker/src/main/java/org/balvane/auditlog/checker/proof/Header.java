@@ -20,6 +20,7 @@ public final class Header {
     final long treeSize;
     final byte[] treeRoot;
     final long timeMillis;
+    final long window;
     final BitSet bannedMembers;
     final int handover;
     final byte[] message;
@@ -42,7 +43,8 @@ public final class Header {
         treeRoot = input.readHash();
         input.readHash(); // state_hash
         timeMillis = input.readU64();
-        input.readSlice(8 + 16); // window, eligible
+        window = input.readU64();
+        input.readSlice(16); // eligible
         bannedMembers = input.readMemberSet();
         handover = input.readU8();
         message = Epoch.createMessage(4, input.copyFrom(start));

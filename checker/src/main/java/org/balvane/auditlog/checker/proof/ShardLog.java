@@ -28,6 +28,8 @@ public final class ShardLog {
     private static final int CERTIFICATE_REVOCATION_TAG = 8;
     private static final int CUSTODY_CERTIFICATE_TAG = 9;
     private static final int INDEX_CERTIFICATE_TAG = 10;
+    private static final int PENDING_CONFIGURATION_TAG = 14;
+    private static final int READINESS_TAG = 15;
     private static final int CANDIDACY_LENGTH = 22;
     private static final int BLOCK_ID_LENGTH = 52;
     private static final int REPORT_FLAGS_OFFSET = 2 + 61;
@@ -53,6 +55,7 @@ public final class ShardLog {
     private final Set<Long> revokedClients = new HashSet<>();
     private final RangeChain codedRanges = new RangeChain(true);
     private final RangeChain indexedRanges = new RangeChain(false);
+    private final MemberChange memberChange = new MemberChange();
     private int ledgerVersion;
 
     /** Creates an empty log, which knows only the keys of {@code genesis}. */
@@ -147,7 +150,7 @@ public final class ShardLog {
         }
         Input payload = new Input(block.payload());
         for (int recordCount = payload.readU32(); recordCount > 0; recordCount--) {
-            applyRecord(payload, header.height);
+            applyRecord(payload, header);
         }
         int bundleCount = payload.readU32();
         MessageDigest payloadDigest = Hashes.createDigest();
@@ -170,7 +173,7 @@ public final class ShardLog {
                 getEpoch(header.epoch).getMember(header.leader).signingKey(), header.message, signature, "a header");
     }
 
-    private void applyRecord(Input input, long height) {
+    private void applyRecord(Input input, Header header) {
         int tag = input.readU8();
         switch (tag) {
             case ELECTION_TAG -> skipElection(input);
@@ -198,21 +201,21 @@ public final class ShardLog {
                 Header second = new Header(input);
                 verifyHeader(second, input.readSignature());
                 ProofException.requireTrue(first.conflictsWith(second), "the headers of evidence do not conflict");
-                convictionHeights.putIfAbsent(first.leader, height);
+                convictionHeights.putIfAbsent(first.leader, header.height);
             }
             case CONFIGURATION_TAG -> {
-                Epoch previous = epochs.getLast();
-                Epoch next = new Epoch(input);
-                ProofException.requireTrue(
-                        next.number == previous.number + 1
-                                && Arrays.equals(next.previousHash, Hashes.computeHash(previous.message)),
-                        "a configuration does not extend the chain");
+                Epoch next = epochs.getLast().readSuccessor(input);
                 ProofException.requireTrue(
                         ledgerVersion >= 4 || !next.hasExtension,
                         "a configuration extension precedes ledger version 4");
-                previous.verifyQuorum(next.message, input.readMemberSignatures(), Epoch.Member::adminKey);
+                memberChange.activate(epochs.getLast(), next, header.window);
                 epochs.add(next);
             }
+            case PENDING_CONFIGURATION_TAG -> {
+                ProofException.requireTrue(ledgerVersion >= 4, "a pending configuration precedes ledger version 4");
+                memberChange.announce(epochs.getLast().readSuccessor(input), header.window);
+            }
+            case READINESS_TAG -> memberChange.applyReadiness(input, encodeOrigin());
             case ANCHOR_TAG -> {
                 input.readSlice(CHECKPOINT_LENGTH);
                 input.readMemberSignatures();

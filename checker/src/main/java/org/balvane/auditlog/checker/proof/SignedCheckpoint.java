@@ -42,7 +42,7 @@ public final class SignedCheckpoint {
         for (String line : note.substring(fields.end() + 1).lines().toList()) {
             String[] words = line.split(" ", -1);
             int member = keyNames.indexOf(words[1]);
-            if (member >= 0) {
+            if (member >= 0 && epoch.voters.get(member)) {
                 byte[] value = Base64.getDecoder().decode(words[2]);
                 byte[] signature = Arrays.copyOfRange(value, KEY_ID_LENGTH, value.length);
                 ProofException.requireTrue(signatures.put(member, signature) == null, "a member signed twice");

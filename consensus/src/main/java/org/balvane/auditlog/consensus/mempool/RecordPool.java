@@ -21,6 +21,8 @@ import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.IndexCertificate;
 import org.balvane.auditlog.format.LedgerUpgrade;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.Readiness;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -50,6 +52,8 @@ public final class RecordPool {
                 case Report report -> new Slot(1, report.observation().window(), report.observer());
                 case LedgerUpgrade _ -> new Slot(2, 0, 0);
                 case SignedConfiguration _ -> new Slot(3, 0, 0);
+                case PendingConfiguration _ -> new Slot(3, 1, 0);
+                case Readiness readiness -> new Slot(1, readiness.window(), readiness.member());
                 case ClientRevocation revocation -> {
                     int member = revocation.client().member();
                     yield new Slot(4, state.getRevocationCount(member), member);

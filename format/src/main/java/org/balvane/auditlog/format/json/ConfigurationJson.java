@@ -53,13 +53,13 @@ public final class ConfigurationJson {
         this.revokedClients = revokedClients;
     }
 
-    record ExtensionJson(List<Integer> learners, List<Integer> retired, SortedMap<String, Long> settings) {
+    record ExtensionJson(List<Integer> retired, SortedMap<String, Long> settings) {
         static ExtensionJson from(ConfigurationExtension extension) {
-            return new ExtensionJson(toList(extension.learners()), toList(extension.retired()), extension.settings());
+            return new ExtensionJson(toList(extension.retired()), extension.settings());
         }
 
         ConfigurationExtension toExtension() {
-            return new ConfigurationExtension(toSet(learners), toSet(retired), settings);
+            return new ConfigurationExtension(toSet(retired), settings);
         }
 
         private static List<Integer> toList(MemberSet members) {

@@ -106,7 +106,9 @@ public final class SignedNote {
             int signatureLength = FormatException.checkRange(
                     "signature length", value.length() - VerifierKey.ID_LENGTH, 1, Integer.MAX_VALUE);
             Integer member = membersByName.get(fields[1]);
-            if (member != null && keys.get(member).computeId().equals(value.slice(0, VerifierKey.ID_LENGTH))) {
+            if (member != null
+                    && chain.getConfiguration(checkpoint.epoch()).isVoter(member)
+                    && keys.get(member).computeId().equals(value.slice(0, VerifierKey.ID_LENGTH))) {
                 Signature signature = new Signature(value.slice(VerifierKey.ID_LENGTH, signatureLength));
                 if (signatures.put(member, signature) != null) {
                     throw new VerificationException("the checkpoint repeats the signer " + fields[1]);
