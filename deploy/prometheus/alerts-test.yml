@@ -106,3 +106,37 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, source: a}
             exp_annotations: {summary: "A file is unreadable or a syslog sender is refused", runbook: gateway-trouble}
+  - name: a slow leader fires, and a slow follower does not
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_leader{instance="a"}', values: 1x20}
+      - {series: 'auditlog_vote_delay_seconds_sum{instance="a", member="1"}', values: 0+30x20}
+      - {series: 'auditlog_vote_delay_seconds_count{instance="a", member="1"}', values: 0+100x20}
+      - {series: 'auditlog_vote_delay_seconds_sum{instance="a", member="2"}', values: 0+30x20}
+      - {series: 'auditlog_vote_delay_seconds_count{instance="a", member="2"}', values: 0+100x20}
+      - {series: 'auditlog_vote_delay_seconds_sum{instance="a", member="3"}', values: 0+4x20}
+      - {series: 'auditlog_vote_delay_seconds_count{instance="a", member="3"}', values: 0+100x20}
+      - {series: 'auditlog_vote_delay_seconds_sum{instance="a", member="4"}', values: 0+4x20}
+      - {series: 'auditlog_vote_delay_seconds_count{instance="a", member="4"}', values: 0+100x20}
+      - {series: 'auditlog_vote_delay_seconds_sum{instance="a", member="5"}', values: 0+5x20}
+      - {series: 'auditlog_vote_delay_seconds_count{instance="a", member="5"}', values: 0+100x20}
+    alert_rule_test:
+      - alertname: AuditlogLeaderSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, member: "1"}
+            exp_annotations: {summary: "The votes of the leader, member 1, are slow", runbook: slow-appends}
+  - name: appends are slow when over 1% take over a second
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_stage_seconds_bucket{instance="a", stage="total", le="1.0"}', values: 0+98x20}
+      - {series: 'auditlog_stage_seconds_bucket{instance="a", stage="total", le="2.5"}', values: 0+100x20}
+      - {series: 'auditlog_stage_seconds_bucket{instance="a", stage="total", le="+Inf"}', values: 0+100x20}
+      - {series: 'auditlog_stage_seconds_bucket{instance="b", stage="total", le="1.0"}', values: 0+100x20}
+      - {series: 'auditlog_stage_seconds_bucket{instance="b", stage="total", le="+Inf"}', values: 0+100x20}
+    alert_rule_test:
+      - alertname: AuditlogAppendsSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, stage: total}
+            exp_annotations: {summary: "Over 1% of appends take over a second", runbook: slow-appends}

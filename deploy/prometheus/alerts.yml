@@ -27,6 +27,21 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Nodes are missing, and the shard tolerates few more failures", runbook: a-shard-has-stopped}
+      - alert: AuditlogAppendsSlow
+        expr: >-
+          histogram_quantile(0.99, rate(auditlog_stage_seconds_bucket{stage="total"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of appends take over a second", runbook: slow-appends}
+      - alert: AuditlogLeaderSlow
+        expr: >-
+          rate(auditlog_vote_delay_seconds_sum[5m]) / rate(auditlog_vote_delay_seconds_count[5m])
+          > ignoring (member) group_left () 0.05 + 2 * quantile without (member)
+          (0.5, rate(auditlog_vote_delay_seconds_sum[5m]) / rate(auditlog_vote_delay_seconds_count[5m]) >= 0)
+          and on (instance, member) count_values by (instance) ("member", auditlog_leader)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The votes of the leader, member {{ $labels.member }}, are slow", runbook: slow-appends}
       - alert: AuditlogLeadersChangeOften
         expr: >-
           sum without (cause) (increase(auditlog_term_changes_total{cause!="rollback"}[15m])) > 6

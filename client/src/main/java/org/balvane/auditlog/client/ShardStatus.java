@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedTerms recent terms, oldest first
  * @param codedSize the entries under a custody certificate: the most that more than {@code f} nodes report
  * @param fragmentHolders the members whose recovered nodes report that they lack no fragment of the coded history
+ * @param slowMembers the members that delay appends while they lead, or while the quorum needs them
  */
 public record ShardStatus(
         int shard,
@@ -36,8 +37,9 @@ public record ShardStatus(
         List<Node> nodes,
         List<NodeStatus.TermEnd> endedTerms,
         long codedSize,
-        List<Integer> fragmentHolders) {
-    /** Describes a shard without coded history. */
+        List<Integer> fragmentHolders,
+        List<SlowMember> slowMembers) {
+    /** Describes a shard without coded history or slow members. */
     public ShardStatus(
             int shard,
             int epoch,
@@ -63,7 +65,19 @@ public record ShardStatus(
                 nodes,
                 endedTerms,
                 0,
-                nodes.stream().map(Node::member).toList());
+                nodes.stream().map(Node::member).toList(),
+                List.of());
+    }
+
+    /** Returns one sentence for each of {@link #slowMembers}. */
+    public List<String> describeSlowMembers() {
+        return slowMembers.stream()
+                .map(slow -> (Objects.equals(leader, slow.member()) ? "the leader, member " : "member ")
+                        + slow.member() + " (" + nodes.get(slow.member()).name() + ")"
+                        + (Objects.equals(leader, slow.member()) ? ", slows the shard" : " is slow")
+                        + ": its votes take " + slow.voteDelayMillis() + " ms, and most members' "
+                        + slow.usualDelayMillis() + " ms")
+                .toList();
     }
 
     /** Returns the highest ledger version that over {@code faultLimit} nodes report as active, or null if fewer report any. */

@@ -25,6 +25,7 @@ import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.ReleaseStatus;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.api.VoteDelays;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every node of a shard for its status and merges the answers. Confined to the shard's event loop. */
@@ -48,12 +49,14 @@ final class StatusQuery {
     private final Map<Integer, Response.HistoryStatus> histories = new HashMap<>();
     private final Map<Integer, @Nullable ReleaseStatus> releases = new HashMap<>();
     private final Map<Integer, CustodyStatus> custodies = new TreeMap<>();
+    private final List<VoteDelays> voteDelayReports = new ArrayList<>();
 
     private record Answer(
             NodeStatus status,
             Response.HistoryStatus history,
             @Nullable ReleaseStatus release,
-            @Nullable CustodyStatus custody) {}
+            @Nullable CustodyStatus custody,
+            @Nullable VoteDelays voteDelays) {}
 
     private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
         this.shard = shard;
@@ -78,18 +81,23 @@ final class StatusQuery {
         }
     }
 
+    /** Asks one question at a time, since a node of an earlier release closes the connection at one that it does not know. */
     private static CompletableFuture<Answer> requestAnswer(NodeConnection connection) {
-        return connection
-                .call(new Request.GetStatus(), NodeStatus.class)
-                .thenCompose(status -> connection
-                        .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
-                        .exceptionally(_ -> UNKNOWN_HISTORY)
-                        .thenCompose(history -> callOptionally(
-                                        connection, new Request.GetRelease(), ReleaseStatus.class)
-                                .thenCompose(release -> callOptionally(
-                                                connection, new Request.GetCustodyStatus(), CustodyStatus.class)
-                                        .thenApply(custody -> new Answer(
-                                                status, history, release.orElse(null), custody.orElse(null))))));
+        CompletableFuture<NodeStatus> status = connection.call(new Request.GetStatus(), NodeStatus.class);
+        CompletableFuture<Response.HistoryStatus> history = status.thenCompose(_ -> connection
+                .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
+                .exceptionally(_ -> UNKNOWN_HISTORY));
+        CompletableFuture<Optional<ReleaseStatus>> release =
+                history.thenCompose(_ -> callOptionally(connection, new Request.GetRelease(), ReleaseStatus.class));
+        CompletableFuture<Optional<CustodyStatus>> custody = release.thenCompose(
+                _ -> callOptionally(connection, new Request.GetCustodyStatus(), CustodyStatus.class));
+        return custody.thenCompose(_ -> callOptionally(connection, new Request.GetVoteDelays(), VoteDelays.class))
+                .thenApply(voteDelays -> new Answer(
+                        status.join(),
+                        history.join(),
+                        release.join().orElse(null),
+                        custody.join().orElse(null),
+                        voteDelays.orElse(null)));
     }
 
     /** A node of an earlier release does not know the request, and votes all the same. */
@@ -109,6 +117,9 @@ final class StatusQuery {
         releases.put(member, answer.release());
         if (answer.custody() != null && status.recovered()) {
             custodies.put(member, answer.custody());
+        }
+        if (answer.voteDelays() != null && configuration.getVoters().contains(member)) {
+            voteDelayReports.add(answer.voteDelays());
         }
         if (answers.size() == configuration.getQuorum()) {
             shard.schedule(STRAGGLER_TIMEOUT_MILLIS, this::finish);
@@ -168,7 +179,8 @@ final class StatusQuery {
                 custodies.entrySet().stream()
                         .filter(custody -> custody.getValue().missingFragmentCount() == 0)
                         .map(Map.Entry::getKey)
-                        .toList()));
+                        .toList(),
+                SlowMember.findAll(voteDelayReports, configuration)));
     }
 
     private long findCodedSize() {

@@ -21,4 +21,9 @@ public interface ReplicaListener {
     void onTermChange(TermChange change);
 
     void onWarning(Warning warning, int member, String detail);
+
+    default void onStage(AppendStage stage, long durationMillis) {}
+
+    /** Reports the time from hearing of a block until the commit vote of {@code member} arrived. */
+    default void onVoteDelay(int member, long delayMillis) {}
 }

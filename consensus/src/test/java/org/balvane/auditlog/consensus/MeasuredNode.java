@@ -9,6 +9,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.progress.VoteDelayMeter;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
@@ -58,7 +59,7 @@ public final class MeasuredNode {
         window = new BlockWindow(context::getVoterCount, context::getTimeMillis, estimator);
         CertifiedHead head = new CertifiedHead(
                 context, tree, new VoteJournal(context, ScriptedShard.createEmptyState()), context::getTimeMillis);
-        peers = new Peers(context, progress, head, window::computeTransferMillis);
+        peers = new Peers(context, progress, head, new VoteDelayMeter(context, tree), window::computeTransferMillis);
         uplink = new Uplink(context, host, tree, peers, estimator, window);
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.AppendStage;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaListener;
 import org.balvane.auditlog.consensus.StoredState;
@@ -385,6 +386,16 @@ final class ReplicaSession implements AutoCloseable {
                     change.previousTerm(),
                     change.previousLeader(),
                     change.handover() == Handover.NONE ? change.cause() : change.cause() + " " + change.handover());
+        }
+
+        @Override
+        public void onStage(AppendStage stage, long durationMillis) {
+            context.metrics().getLatencies().recordStage(stage, durationMillis);
+        }
+
+        @Override
+        public void onVoteDelay(int member, long delayMillis) {
+            context.metrics().getLatencies().recordVoteDelay(member, delayMillis);
         }
 
         @Override

@@ -32,6 +32,7 @@ final class StatusText {
                     Objects.toString(node.getRelease(), "-"),
                     node.reason() + (node.error() == null ? "" : " [" + node.error() + "]")));
         }
+        shard.describeSlowMembers().forEach(sentence -> text.append("  SLOW: " + sentence + "\n"));
         List<NodeStatus.TermEnd> terms = shard.endedTerms();
         for (NodeStatus.TermEnd end : terms.subList(Math.max(0, terms.size() - SHOWN_TERM_COUNT), terms.size())) {
             text.append("  term " + end.term() + (end.leader() < 0 ? "" : " (leader " + end.leader() + ")") + " ended: "

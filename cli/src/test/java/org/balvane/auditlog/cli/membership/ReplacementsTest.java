@@ -58,7 +58,8 @@ final class ReplacementsTest {
                 5,
                 Arrays.stream(MemberSet.parse(holders, memberCount).toArray())
                         .boxed()
-                        .toList());
+                        .toList(),
+                List.of());
         String problem = new Replacements(MemberSet.parse(replaced, memberCount), false).findProblem(status);
         assertThat(String.valueOf(problem)).contains(isAllowed ? "null" : "hold their fragments");
     }

@@ -64,13 +64,20 @@ public final class Peers implements PeerClaims {
     private final ProgressTracker progress;
     private final CertifiedHead head;
     private final LongUnaryOperator transferMillis;
+    private final VoteDelayMeter voteDelays;
     private final List<Peer> peers;
 
     /** @param transferMillis the time in which the block window moves a given number of bytes */
-    public Peers(Context context, ProgressTracker progress, CertifiedHead head, LongUnaryOperator transferMillis) {
+    public Peers(
+            Context context,
+            ProgressTracker progress,
+            CertifiedHead head,
+            VoteDelayMeter voteDelays,
+            LongUnaryOperator transferMillis) {
         this.context = context;
         this.progress = progress;
         this.head = head;
+        this.voteDelays = voteDelays;
         this.transferMillis = transferMillis;
         this.peers = Stream.generate(Peer::new).limit(Limits.MAX_MEMBER_COUNT).toList();
         peers.get(context.self).bootId = context.config.bootId();
@@ -110,6 +117,7 @@ public final class Peers implements PeerClaims {
 
     @Override
     public void recordCommit(int voter, BlockId block) {
+        voteDelays.recordCommit(voter, block);
         Peer peer = peers.get(voter);
         peer.newestHeld = peer.lastPrepared != null && peer.lastPrepared.isAfter(block) ? peer.lastPrepared : block;
     }

@@ -81,6 +81,8 @@ import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.progress.StageMeter;
+import org.balvane.auditlog.consensus.progress.VoteDelayMeter;
 import org.balvane.auditlog.consensus.read.FreshnessCheck;
 import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -135,6 +137,8 @@ public final class Replica {
     private final Context context;
     private final ReplicaHost host;
     private final Peers peers;
+    private final StageMeter stages;
+    private final VoteDelayMeter voteDelays;
     private final BlockTree tree;
     private final HealthClock health;
     private final ProgressTracker progress;
@@ -202,7 +206,9 @@ public final class Replica {
         votes = new VoteJournal(context, stored);
         head = new CertifiedHead(context, tree, votes, health::getMillis);
         window = new BlockWindow(context::getVoterCount, context::getTimeMillis, estimator);
-        peers = new Peers(context, progress, head, window::computeTransferMillis);
+        stages = new StageMeter(context);
+        voteDelays = new VoteDelayMeter(context, tree);
+        peers = new Peers(context, progress, head, voteDelays, window::computeTransferMillis);
         uplink = new Uplink(context, host, tree, peers, estimator, window);
         context.setOutlet(uplink::send);
         timeouts = new Timeouts(context, estimator, uplink);
@@ -442,6 +448,9 @@ public final class Replica {
      */
     public Admission submitBundle(ClientCertificate certificate, Bundle bundle) {
         Admission admission = isAvailable() ? forwarder.submit(certificate, bundle) : Admission.UNAVAILABLE;
+        if (admission == Admission.ACCEPTED) {
+            stages.recordSubmission(bundle);
+        }
         context.finishEvent();
         return admission;
     }
@@ -494,6 +503,11 @@ public final class Replica {
     /** Returns the peers that keep up with the shard. One that is still catching up is connected, but adds no vote. */
     public MemberSet getVotingPeers() {
         return progress.getVoters();
+    }
+
+    /** Returns how long the votes of {@code member} have recently taken, or -1 if there were none. */
+    public int getVoteDelayMillis(int member) {
+        return voteDelays.getMeanMillis(member);
     }
 
     /** Returns whether lost votes have recently delayed blocks, so that votes are worth their parity. */
@@ -645,6 +659,7 @@ public final class Replica {
     private void recordCommit(List<PendingBlock> chain) {
         chain.reversed().forEach(voteParity::recordCommit);
         window.recordCommit(chain);
+        stages.recordCommit(chain);
         chain.forEach(block -> progress.recordCertified(block.getKey()));
     }
 

@@ -72,6 +72,7 @@ public final class StatusPage {
         Map<String, Object> values = new HashMap<>();
         values.put("status", shard);
         values.put("answerCount", answerCount);
+        values.put("slowMembers", shard.describeSlowMembers());
         values.put("isUnknown", answerCount == 0);
         values.put("isStopped", answerCount > 0 && !shard.available());
         List.of("health", "leaderName", "currentTerm", "entryCount", "maxLag", "tolerated")
@@ -111,6 +112,7 @@ public final class StatusPage {
                 .allMatch(node -> !node.banned()
                         && (node.state() == ShardStatus.State.LEADER || node.state() == ShardStatus.State.FOLLOWER));
         return isEveryNodeWorking
+                        && shard.slowMembers().isEmpty()
                         && shard.leader() != null
                         && shard.toleratedFailures() == shard.nodes().size() - shard.quorum()
                 ? "healthy"

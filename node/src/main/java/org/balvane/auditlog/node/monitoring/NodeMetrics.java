@@ -30,7 +30,7 @@ import org.balvane.auditlog.transport.api.RefusalReason;
 
 /** A node's Prometheus metrics. Gauges are set on the replica's thread just before each scrape. */
 public final class NodeMetrics {
-    private static final String PREFIX = "auditlog_";
+    static final String PREFIX = "auditlog_";
     private static final double NANOS_PER_SECOND = 1e9;
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -52,6 +52,7 @@ public final class NodeMetrics {
             .classicExponentialUpperBounds(0.000_25, 2, 16)
             .withoutExemplars()
             .register(registry);
+    private final LatencyMetrics latencies = new LatencyMetrics(registry);
     private long checkpointNanos = System.nanoTime();
     private boolean hasJvmMetrics;
 
@@ -70,6 +71,10 @@ public final class NodeMetrics {
                 .set(LedgerVersion.NEWEST);
         replicaFailures.initLabelValues("storage");
         replicaFailures.initLabelValues("internal");
+    }
+
+    public LatencyMetrics getLatencies() {
+        return latencies;
     }
 
     public void recordCheckpoint(List<Block> checkpointedBlocks) {

@@ -290,6 +290,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.SubmitRevocation(ClientRevocation revocation) ->
                 revocations.submitRevocation(session, requestId, revocation);
             case Request.GetCustodyStatus _ -> session.respond(requestId, replica.getCustodyStatus());
+            case Request.GetVoteDelays _ -> session.respond(requestId, replica.getVoteDelays());
             case Request.GetRelease _ -> session.respond(requestId, upgrades.getReleaseStatus());
             case Request.SetUpgradeConsent(UpgradeConsent consent) -> upgrades.setConsent(session, requestId, consent);
             case Request.SubmitCertificateRevocation(CertificateRevocation revocation) ->

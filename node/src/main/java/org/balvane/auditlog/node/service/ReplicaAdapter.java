@@ -24,6 +24,7 @@ import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.api.VoteDelays;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link Replica} to {@link ClientService}. */
@@ -134,6 +135,14 @@ public final class ReplicaAdapter implements ServedReplica {
                                 change.previousTerm(), change.previousLeader(), describeTermEnd(change)))
                         .toList(),
                 votingProblem);
+    }
+
+    @Override
+    public VoteDelays getVoteDelays() {
+        return new VoteDelays(
+                IntStream.range(0, getState().getConfigurations().getNewest().getSlotCount())
+                        .mapToObj(replica::getVoteDelayMillis)
+                        .toList());
     }
 
     @Override

@@ -54,6 +54,7 @@ final class RevocationService {
                 || request instanceof Request.GetHistoryStatus
                 || request instanceof Request.GetRelease
                 || request instanceof Request.GetCustodyStatus
+                || request instanceof Request.GetVoteDelays
                 || request instanceof Request.GetProducerState
                 || request instanceof Request.GetSessionStart
                 || request instanceof Request.SubmitRevocation) {

@@ -13,6 +13,7 @@ import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.api.VoteDelays;
 import org.jspecify.annotations.Nullable;
 
 /** What serving clients needs from the consensus state machine. Methods and callbacks run on the event loop. */
@@ -50,6 +51,8 @@ public interface ServedReplica {
     Response.HistoryStatus getHistoryStatus();
 
     CustodyStatus getCustodyStatus();
+
+    VoteDelays getVoteDelays();
 
     List<Evidence> getEvidence();
 }

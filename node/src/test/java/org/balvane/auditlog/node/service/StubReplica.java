@@ -16,6 +16,7 @@ import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.api.VoteDelays;
 import org.jspecify.annotations.Nullable;
 
 /** A recovered replica at the end of a {@link TestChain}, which records the bundles that it takes. */
@@ -89,6 +90,11 @@ final class StubReplica implements ServedReplica {
     @Override
     public List<Evidence> getEvidence() {
         return List.of();
+    }
+
+    @Override
+    public VoteDelays getVoteDelays() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

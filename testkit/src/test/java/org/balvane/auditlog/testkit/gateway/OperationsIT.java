@@ -11,8 +11,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.AppendStage;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.MemberSet;
@@ -281,10 +286,12 @@ class OperationsIT {
                     + cluster.getProbe(new NodeId(2, 0)).readMetrics();
 
             // A metric with labels is absent until its first event.
-            assertThat(findAll(rules, "(auditlog_\\w+)"))
+            assertThat(findAll(
+                            rules + Files.readString(ROOT.resolve("deploy/grafana/auditlog.json")), "(auditlog_\\w+)"))
                     .filteredOn(name -> !metrics.contains("\n" + name))
                     .isSubsetOf(
                             "auditlog_warnings_total",
+                            "auditlog_refusals_total",
                             "auditlog_term_changes_total",
                             "auditlog_gateway_source_last_gap_timestamp_seconds");
         }
@@ -296,6 +303,50 @@ class OperationsIT {
                                 .stream()
                                 .map(heading -> heading.replace(' ', '-')))
                 .containsAll(findAll(rules, "runbook: ([a-z-]+)"));
+    }
+
+    @Test
+    void statusNamesANodeThatIsPausedMostOfTheTimeAndMetricsShowTheStages() throws Exception {
+        Path client = getMember(0).getClientFile();
+        List<NodeId> paused = List.of(new NodeId(3, 0));
+        ExecutorService pauser = Executors.newSingleThreadExecutor();
+        AtomicBoolean isPausing = new AtomicBoolean(true);
+        Future<?> pauses = pauser.submit(() -> {
+            while (isPausing.get()) {
+                cluster.pause(paused);
+                Thread.sleep(700);
+                cluster.resume(paused);
+                Thread.sleep(100);
+            }
+            return null;
+        });
+        try (pauser) {
+            try {
+                GatewayProcess.waitUntil(
+                        "status names member 3",
+                        () -> Pattern.compile("SLOW: (the leader, )?member 3 ")
+                                .matcher(Auditlog.run("status", "--client", client)
+                                        .output())
+                                .find());
+            } finally {
+                isPausing.set(false);
+            }
+            pauses.get();
+        }
+        Path input = Files.writeString(root.resolve("stages.txt"), "x\n");
+        Auditlog.runSuccessfully(
+                "append", "--client", client, "--key", "k", "--receipts", root.resolve("stages.jsonl"), input);
+
+        StringBuilder metrics = new StringBuilder();
+        for (NodeId node : cluster.getNodes()) {
+            metrics.append(cluster.getProbe(node).readMetrics());
+        }
+        for (AppendStage stage : AppendStage.values()) {
+            assertThat(metrics)
+                    .containsPattern("auditlog_stage_seconds_count\\{stage=\""
+                            + stage.name().toLowerCase(Locale.ROOT) + "\"} [1-9]");
+        }
+        assertThat(metrics).containsPattern("auditlog_vote_delay_seconds_count\\{member=\"3\"} [1-9]");
     }
 
     private static MemberDirectory getMember(int member) {

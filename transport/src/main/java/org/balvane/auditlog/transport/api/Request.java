@@ -68,7 +68,8 @@ public sealed interface Request extends Encodable {
                     23,
                     SubmitCertificateRevocation.class,
                     decoder -> new SubmitCertificateRevocation(CertificateRevocation.readFrom(decoder)))
-            .register(25, GetCustodyStatus.class, decoder -> new GetCustodyStatus());
+            .register(25, GetCustodyStatus.class, decoder -> new GetCustodyStatus())
+            .register(63, GetVoteDelays.class, decoder -> new GetVoteDelays());
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -246,6 +247,12 @@ public sealed interface Request extends Encodable {
 
     /** Asks for a {@link CustodyStatus}. */
     record GetCustodyStatus() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+
+    /** Asks for {@link VoteDelays}. */
+    record GetVoteDelays() implements Request {
         @Override
         public void writeTo(Encoder encoder) {}
     }

@@ -37,6 +37,7 @@ public sealed interface Response extends Encodable
                 Response.HistoryStatus,
                 ReleaseStatus,
                 CustodyStatus,
+                VoteDelays,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
@@ -73,6 +74,7 @@ public sealed interface Response extends Encodable
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
             .register(20, CustodyStatus.class, CustodyStatus::readFrom)
+            .register(63, VoteDelays.class, VoteDelays::readFrom)
             .register(18, ReleaseStatus.class, ReleaseStatus::readFrom)
             .register(16, HistoryStatus.class, HistoryStatus::readFrom)
             .register(
