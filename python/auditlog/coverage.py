@@ -1,0 +1,37 @@
+"""Compares the records that a caller sent with the entries that the gateway proved."""
+
+import json
+from collections.abc import Iterator, Sequence
+
+from .encoding import require
+
+
+def _list_resources(value: object) -> Iterator[object]:
+    if isinstance(value, dict) and value.get("resourceType") == "Bundle" and isinstance(value.get("entry"), list):
+        for entry in value["entry"]:
+            yield from _list_resources(entry.get("resource", entry) if isinstance(entry, dict) else entry)
+    else:
+        yield value
+
+
+def _parse_resources(data: bytes) -> set[str] | None:
+    """Returns the resources of a FHIR Bundle, or else the JSON value itself, in one spelling. Returns None for other data."""
+    try:
+        # FHIR distinguishes 1.0 from 1.00, and a float would lose digits.
+        value = json.loads(data, parse_float=lambda text: {"\0decimal": text})
+        return {json.dumps(resource) for resource in _list_resources(value)}
+    except (ValueError, RecursionError):
+        return None
+
+
+def check_coverage(records: Sequence[bytes], entries: Sequence[bytes]) -> None:
+    """Checks that each record is an entry or, since the gateway splits and wraps FHIR events, that each resource is in one."""
+    distinct_entries = set(entries)
+    saved_resources: set[str] | None = None
+    for index, record in enumerate(records):
+        if record in distinct_entries:
+            continue
+        if saved_resources is None:
+            saved_resources = {resource for entry in distinct_entries for resource in _parse_resources(entry) or ()}
+        resources = _parse_resources(record)
+        require(resources and resources <= saved_resources, f"no entry that the gateway proved holds record {index}")

@@ -1,0 +1,56 @@
+"""The verdicts that every verifier must reach."""
+
+import json
+import tempfile
+import unittest
+from pathlib import Path
+
+from auditlog import ConfigurationChain, ReceiptVerifier, UnknownEpochError, VerificationError
+
+VECTORS = Path(__file__).parents[2] / "vectors"
+
+
+def compute_result(directory: Path, kind: str, path: Path) -> str:
+    if kind == "receipts":
+        return str(ReceiptVerifier(ConfigurationChain.load(directory / "genesis.json")).verify_file(path))
+    chain = ConfigurationChain((directory / "genesis.json").read_bytes())
+    chain.extend_from_json(path.read_bytes())
+    return chain.newest.hash.hex()
+
+
+class VectorTest(unittest.TestCase):
+    def test_every_set_gets_its_verdicts(self) -> None:
+        cases = [
+            (file.parent, case)
+            for file in VECTORS.rglob("cases.json")
+            for case in json.loads(file.read_bytes())["cases"]
+            if case["kind"] in ("configurations", "receipts")
+        ]
+        self.assertGreater(len(cases), 100)
+        for directory, case in cases:
+            path = directory / case["path"]
+            with self.subTest(path=path):
+                if case["valid"]:
+                    self.assertEqual(compute_result(directory, case["kind"], path), case["result"])
+                else:
+                    self.assertRaises(VerificationError, compute_result, directory, case["kind"], path)
+
+    def test_a_later_epoch_cannot_be_checked_with_genesis_alone(self) -> None:
+        verifier = ReceiptVerifier(ConfigurationChain((VECTORS / "v1/genesis.json").read_bytes()))
+        self.assertRaises(UnknownEpochError, verifier.verify_file, VECTORS / "v1/receipts/every-epoch.jsonl")
+
+    def test_a_byte_order_mark_and_crlf_change_nothing(self) -> None:
+        verifier = ReceiptVerifier(ConfigurationChain.load(VECTORS / "v1/genesis.json"))
+        for name, receipt_count in (("every-epoch.jsonl", 21), ("valid.tlog-proof", 1)):
+            with tempfile.NamedTemporaryFile() as file:
+                file.write(b"\xef\xbb\xbf" + (VECTORS / "v1/receipts" / name).read_bytes().replace(b"\n", b"\r\n"))
+                file.flush()
+                self.assertEqual(verifier.verify_file(file.name), receipt_count)
+
+    def test_no_change_of_one_byte_verifies(self) -> None:
+        verifier = ReceiptVerifier(ConfigurationChain.load(VECTORS / "v1/genesis.json"))
+        line = (VECTORS / "v1/receipts/every-epoch.jsonl").read_bytes().splitlines()[5]
+        for index in range(len(line)):
+            with self.subTest(index=index):
+                altered = line[:index] + bytes([line[index] ^ 1]) + line[index + 1 :]
+                self.assertRaises(VerificationError, verifier.verify_receipt, altered)
