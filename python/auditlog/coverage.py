@@ -1,6 +1,7 @@
 """Compares the records that a caller sent with the entries that the gateway proved."""
 
 import json
+from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from .encoding import require
@@ -14,24 +15,28 @@ def _list_resources(value: object) -> Iterator[object]:
         yield value
 
 
-def _parse_resources(data: bytes) -> set[str] | None:
-    """Returns the resources of a FHIR Bundle, or else the JSON value itself, in one spelling. Returns None for other data."""
+def _parse_resources(data: bytes) -> set[str]:
+    """Returns the resources of a FHIR Bundle, or else the JSON value itself, in one spelling. Other data has none."""
     try:
         # FHIR distinguishes 1.0 from 1.00, and a float would lose digits.
         value = json.loads(data, parse_float=lambda text: {"\0decimal": text})
         return {json.dumps(resource) for resource in _list_resources(value)}
     except (ValueError, RecursionError):
-        return None
+        return set()
 
 
 def check_coverage(records: Sequence[bytes], entries: Sequence[bytes]) -> None:
-    """Checks that each record is an entry or, since the gateway splits and wraps FHIR events, that each resource is in one."""
-    distinct_entries = set(entries)
+    """Checks that each record has one of `entries` to itself.
+
+    The gateway splits a Bundle, may wrap an event, and saves a repeated event once, so there each resource must be in some entry.
+    """
+    unused_counts = Counter(entries)
     saved_resources: set[str] | None = None
     for index, record in enumerate(records):
-        if record in distinct_entries:
+        if unused_counts[record] > 0:
+            unused_counts[record] -= 1
             continue
         if saved_resources is None:
-            saved_resources = {resource for entry in distinct_entries for resource in _parse_resources(entry) or ()}
-        resources = _parse_resources(record)
+            saved_resources = {resource for entry in entries for resource in _parse_resources(entry)}
+        resources = _parse_resources(record) if b"AuditEvent" in record else set()
         require(resources and resources <= saved_resources, f"no entry that the gateway proved holds record {index}")

@@ -132,8 +132,7 @@ class Gateway:
             except GatewayError as error:
                 raise GatewayError(f"cannot fetch the receipts' epoch: {error}", error.status, True, idempotency_key) from error
             disclosures = [verify_disclosure(line, self._verifier) for line in lines]
-        require(len(disclosures) >= len(records), f"the gateway proved {len(disclosures)} entries for {len(records)} records")
-        check_coverage(records, [disclosure.data for disclosure in disclosures])
+        check_coverage(records, list({item.receipt.leaf_hash: item.data for item in disclosures}.values()))
         require(key is None or all(item.key == key.encode() for item in disclosures), "an entry is under another routing key")
         return disclosures
 

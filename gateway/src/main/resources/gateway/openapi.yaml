@@ -19,6 +19,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RoutingKey"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Disclose"
       requestBody:
         required: true
         content:
@@ -38,6 +39,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RoutingKey"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Disclose"
         - name: key_pointer
           in: query
           description: >-
@@ -195,6 +197,18 @@ paths:
           $ref: "#/components/responses/Receipt"
         default:
           $ref: "#/components/responses/Problem"
+  /v1/configurations:
+    get:
+      operationId: listConfigurations
+      summary: Returns the configurations.json that verifies receipts of later epochs. Needs the permission append or read.
+      responses:
+        "200":
+          description: The signed successors of genesis.
+          content:
+            application/json:
+              schema: {type: object}
+        default:
+          $ref: "#/components/responses/Problem"
   /fhir:
     post:
       operationId: appendFhirBatch
@@ -306,6 +320,13 @@ components:
       in: header
       description: The same caller, key and entries get the original receipts. Other entries under that key get 422.
       schema: {type: string, minLength: 1, maxLength: 256}
+    Disclose:
+      name: disclose
+      in: query
+      description: >-
+        If true, each receipt comes inside a disclosure {version, stored_entry, entry_key, receipt}, which proves that it covers
+        the bytes that were sent.
+      schema: {type: boolean, default: false}
     Shard:
       name: shard
       in: path

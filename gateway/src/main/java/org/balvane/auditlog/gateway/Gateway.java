@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
 import org.balvane.auditlog.gateway.http.Appender;
+import org.balvane.auditlog.gateway.http.DisclosureWriter;
 import org.balvane.auditlog.gateway.http.HttpListener;
 import org.balvane.auditlog.gateway.http.MonitoringEndpoints;
 import org.balvane.auditlog.gateway.http.ReadEndpoints;
@@ -114,7 +115,8 @@ public final class Gateway {
         Appender appender = new Appender(files, client, requestSpool, receipts);
         Router router = new Router(
                 files.callers(),
-                new AppendEndpoints(appender, receiptWriter),
+                new AppendEndpoints(
+                        appender, receiptWriter, new DisclosureWriter(client, receiptWriter, files.sealer())),
                 new ReadEndpoints(client, receipts, receiptWriter),
                 new MonitoringEndpoints(
                         List.of(requestSpool, sourceSpool),

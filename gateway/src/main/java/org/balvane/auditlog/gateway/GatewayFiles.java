@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.http.Callers;
@@ -20,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway.toml with the keys, tokens and certificates that it names, loaded and checked. Loading changes nothing.
  *
- * @param sealing returns the form of an entry that a spool takes; the identity function if the settings choose plaintext
+ * @param sealer null if the settings choose plaintext
  */
 public record GatewayFiles(
         Path file,
         GatewaySettings settings,
         ClientConfig client,
-        UnaryOperator<Entry> sealing,
+        @Nullable Sealer sealer,
         Callers callers,
         @Nullable ServerTls httpTls,
         @Nullable ServerTls syslogTls) {
@@ -57,12 +58,15 @@ public record GatewayFiles(
                 file,
                 settings,
                 client,
-                settings.plaintext()
-                        ? GatewayFiles::checkPlaintext
-                        : client.getSealingDirectory().createSealer(shardCount)::sealForSpool,
+                settings.plaintext() ? null : client.getSealingDirectory().createSealer(shardCount),
                 new Callers(file, settings.callers()),
                 http.useTls() ? ServerTls.createForHttp(file, settings.tls()) : null,
                 settings.syslog().port() == 0 ? null : ServerTls.createForSyslog(file, settings.tls()));
+    }
+
+    /** Returns the function that gives an entry the form that a spool takes. */
+    public UnaryOperator<Entry> sealing() {
+        return sealer == null ? GatewayFiles::checkPlaintext : sealer::sealForSpool;
     }
 
     public Path getDataDirectory() {

@@ -2,7 +2,7 @@ package org.balvane.auditlog.client.seal;
 
 import java.io.IOException;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.block.Entry;
+import org.balvane.auditlog.format.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the keys of entries that this process sealed, even without an identity, and of those that an identity opens. Not thread-safe. */

@@ -7,6 +7,7 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
+import org.jspecify.annotations.Nullable;
 
 /** A session key, encrypted for a fixed set of recipients. Thread-safe. */
 public final class SealingSession {
@@ -91,6 +92,12 @@ public final class SealingSession {
     public Entry open(Bytes data) throws VerificationException {
         SealedData sealed = SealedData.parse(data);
         return sealed.open(SealedData.deriveEntryKey(sessionKey, sealed.salt()), null);
+    }
+
+    /** Returns the key of {@code sealed}, or null if another session sealed it. */
+    @Nullable
+    Bytes findEntryKey(SealedData sealed) {
+        return sealed.header().startsWith(sessionHeader) ? SealedData.deriveEntryKey(sessionKey, sealed.salt()) : null;
     }
 
     /** Returns the input of {@link Sealer#importSession}. It opens every entry of the session. */

@@ -63,9 +63,16 @@ public final class GenesisFile {
 
     /** Replaces the successors beside {@code genesisFile} and leaves that file unchanged. */
     public static void writeSuccessors(Path genesisFile, ConfigurationChain chain) throws IOException {
-        Json.write(
-                genesisFile.resolveSibling(SUCCESSORS_FILE_NAME),
-                new Successors(Domain.FORMAT_VERSION, SuccessorsJson.fromChain(chain, chain.getEpoch())));
+        Json.write(genesisFile.resolveSibling(SUCCESSORS_FILE_NAME), listSuccessors(chain));
+    }
+
+    /** Returns the content of the file of successors. */
+    public static String formatSuccessors(ConfigurationChain chain) {
+        return Json.format(listSuccessors(chain));
+    }
+
+    private static Successors listSuccessors(ConfigurationChain chain) {
+        return new Successors(Domain.FORMAT_VERSION, SuccessorsJson.fromChain(chain, chain.getEpoch()));
     }
 
     private static List<Shard> listShards(Configuration genesis) {

@@ -24,8 +24,10 @@ public final class AppendEndpoints {
 
     private final Appender appender;
     private final ReceiptWriter receiptWriter;
+    private final DisclosureWriter disclosureWriter;
 
-    public AppendEndpoints(Appender appender, ReceiptWriter receiptWriter) {
+    public AppendEndpoints(Appender appender, ReceiptWriter receiptWriter, DisclosureWriter disclosureWriter) {
+        this.disclosureWriter = disclosureWriter;
         this.appender = appender;
         this.receiptWriter = receiptWriter;
     }
@@ -35,6 +37,7 @@ public final class AppendEndpoints {
     }
 
     private CompletableFuture<Reply> appendEntry(Call call, ParserVersion version) {
+        boolean discloses = DisclosureWriter.isRequested(call);
         Bytes data = checkEntryLength(call.decodeBody());
         Batch batch = version == ParserVersion.CURRENT
                 ? routeBody(call, data, true)
@@ -44,13 +47,16 @@ public final class AppendEndpoints {
                         ? appender.appendRecord(call, batch.records().getFirst(), version)
                                 .thenApply(List::getFirst)
                         : appender.appendBatch(call, batch, version).thenApply(Iterator::next);
-        return result.thenApply(receipt -> addProblems(
-                receiptWriter
-                        .createReply(HttpResponseStatus.CREATED, receipt)
-                        .withHeader(
+        CompletableFuture<Reply> reply = discloses
+                ? result.thenCompose(receipt -> disclosureWriter.createReply(HttpResponseStatus.CREATED, receipt))
+                : result.thenApply(receipt -> receiptWriter.createReply(HttpResponseStatus.CREATED, receipt));
+        return reply.thenCombine(
+                result,
+                (created, receipt) -> addProblems(
+                        created.withHeader(
                                 HttpHeaderNames.LOCATION,
                                 "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index()),
-                batch));
+                        batch));
     }
 
     CompletableFuture<Reply> appendAuditEvent(Call call) {
@@ -86,9 +92,13 @@ public final class AppendEndpoints {
     }
 
     private CompletableFuture<Reply> appendBatch(Call call, ParserVersion version) {
+        boolean discloses = DisclosureWriter.isRequested(call);
         Batch batch = BatchParser.parse(call, version, appender.createParserContext(call));
         return appender.appendBatch(call, batch, version)
-                .thenApply(receipts -> addProblems(receiptWriter.createListReply(receipts), batch));
+                .thenCompose(receipts -> discloses
+                        ? disclosureWriter.createListReply(call, receipts)
+                        : CompletableFuture.completedFuture(receiptWriter.createListReply(receipts)))
+                .thenApply(reply -> addProblems(reply, batch));
     }
 
     private static Reply addProblems(Reply reply, Batch batch) {

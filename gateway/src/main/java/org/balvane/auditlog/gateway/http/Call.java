@@ -111,6 +111,16 @@ record Call(
         return Long.parseLong(text);
     }
 
+    boolean getBooleanParameter(String name, boolean defaultValue) {
+        String text = findParameter(name);
+        return switch (text) {
+            case null -> defaultValue;
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new FormatException(name + " is '" + text + "'; expected true or false");
+        };
+    }
+
     long getPathNumber(String group) {
         return Long.parseLong(path.group(group));
     }

@@ -245,7 +245,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         if (problem != null) {
             problems.recordProblem(request.caller, reply.status().code(), InputProblemLog.HEADER + ": " + problem);
         }
-        if (request.isPost() && reply.isStreamed() && request.match != null) {
+        if (request.isPost()
+                && reply.isStreamed()
+                && request.match != null
+                && !DisclosureWriter.isRequested(request.match.call())) {
             request.match.call().rawBody().clear();
             request.reservation.shrinkTo(MAX_BATCH_RESPONSE_BYTES);
         }

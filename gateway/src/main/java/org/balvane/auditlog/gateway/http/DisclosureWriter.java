@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
@@ -132,13 +133,16 @@ public final class DisclosureWriter {
             throws IOException, VerificationException, InterruptedException {
         NavigableMap<Long, Receipt> missing = new TreeMap<>();
         receipts.forEach(receipt -> missing.put(receipt.index(), receipt));
-        Receipt last = receipts.stream().max(Comparator.comparingLong(Receipt::index)).orElseThrow();
+        Receipt last =
+                receipts.stream().max(Comparator.comparingLong(Receipt::index)).orElseThrow();
         List<Bytes> storedEntries = new ArrayList<>();
         while (!missing.isEmpty()) {
             long firstIndex = missing.firstKey();
             try (LogReader reader =
                     client.read(last.getShard(), ReadOptions.from(firstIndex).withCheckpoint(last.certified()))) {
-                for (LogEntry entry : reader.readBefore(last.index() + 1)) {
+                for (LogEntry entry : missing.size() == 1
+                        ? Stream.ofNullable(reader.readSingleEntry()).toList()
+                        : reader.readNext()) {
                     if (missing.remove(entry.getIndex()) != null) {
                         storedEntries.add(entry.getData().copy());
                     }

@@ -2,7 +2,6 @@ package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.balvane.auditlog.client.event.AuditEvent;
@@ -72,12 +71,7 @@ final class Fhir {
         ObjectNode outcome = createOutcome("information", "informational", "saved");
         ArrayNode extensions = outcome.putArray("extension");
         for (Receipt receipt : receipts) {
-            ByteArrayOutputStream line = new ByteArrayOutputStream();
-            receiptWriter.writeLine(receipt, line);
-            extensions
-                    .addObject()
-                    .put("url", RECEIPT_EXTENSION)
-                    .put("valueString", line.toString(StandardCharsets.UTF_8).strip());
+            extensions.addObject().put("url", RECEIPT_EXTENSION).put("valueString", receiptWriter.formatJson(receipt));
         }
         return outcome;
     }

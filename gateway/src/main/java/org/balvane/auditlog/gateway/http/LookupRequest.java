@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
-import java.util.Objects;
 import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.Period;
 import org.balvane.auditlog.format.Bytes;
@@ -25,18 +24,13 @@ final class LookupRequest {
         if (keys.isEmpty() || !keys.stream().allMatch(TextBodies::isUtf8)) {
             throw new FormatException("expected the key to look up in the " + Call.ROUTING_KEY + " header, in UTF-8");
         }
-        String complete = Objects.requireNonNullElse(call.findParameter("complete"), "true");
         return new LookupQuery(
                 keys,
                 new Period(parseTime(call, "since"), parseTime(call, "until")),
                 new Period(parseTime(call, "saved_since"), parseTime(call, "saved_until")),
                 call.uri().parameters().getOrDefault("member", List.of()),
                 call.uri().parameters().getOrDefault("exclude_source", List.of()),
-                switch (complete) {
-                    case "true" -> false;
-                    case "false" -> true;
-                    default -> throw new FormatException("complete is '" + complete + "'; expected true or false");
-                });
+                !call.getBooleanParameter("complete", true));
     }
 
     private static @Nullable Instant parseTime(Call call, String name) {

@@ -85,6 +85,10 @@ public final class ReadEndpoints {
                 receipts.list(getShard(call), getFirstIndex(call), limit).iterator());
     }
 
+    Reply listConfigurations(Call call) {
+        return receiptWriter.createConfigurationsReply();
+    }
+
     Reply readReceipt(Call call) {
         Receipt receipt = receipts.find(getShard(call), call.getPathNumber("index"));
         if (receipt == null) {

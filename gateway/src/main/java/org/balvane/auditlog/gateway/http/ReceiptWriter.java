@@ -1,13 +1,16 @@
 package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.function.Supplier;
 import org.balvane.auditlog.client.ObjectPool;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 
@@ -29,6 +32,18 @@ public final class ReceiptWriter {
             }
             return json;
         });
+    }
+
+    /** Returns the JSON object of {@code receipt}, without a newline. */
+    String formatJson(Receipt receipt) {
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
+        writeLine(receipt, line);
+        return line.toString(StandardCharsets.UTF_8).strip();
+    }
+
+    /** Returns a configurations.json with the epoch of every receipt so far. */
+    Reply createConfigurationsReply() {
+        return Reply.createText(HttpResponseStatus.OK, Reply.JSON, GenesisFile.formatSuccessors(configurations.get()));
     }
 
     Reply createReply(HttpResponseStatus status, Receipt receipt) {

@@ -49,7 +49,7 @@ public final class Router {
         Set<Permission> read = EnumSet.of(Permission.READ);
         Set<Permission> appendOrRead = EnumSet.of(Permission.APPEND, Permission.READ);
         Set<Permission> status = EnumSet.of(Permission.STATUS);
-        addPostRoute("/v1/entries", append, appends::appendEntry);
+        addPostRoute("/v1/entries", append, appends::appendEntry, DisclosureWriter.PARAMETER);
         addPostRoute(
                 "/v1/batches",
                 append,
@@ -57,7 +57,8 @@ public final class Router {
                 "key_pointer",
                 "id_pointer",
                 "record_pointer",
-                "on_invalid");
+                "on_invalid",
+                DisclosureWriter.PARAMETER);
         addPostRoute("/fhir/?", append, appends::appendFhirBatch, "_format", "_pretty");
         addPostRoute("/fhir/AuditEvent", append, appends::appendAuditEvent, "_format", "_pretty");
         addGetRoute("/fhir/AuditEvent/" + SHARD + "-" + INDEX, read, reads::readAuditEvent, "_format", "_pretty");
@@ -84,6 +85,7 @@ public final class Router {
                 "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts", appendOrRead, reads::listReceipts, "from", "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts/" + INDEX, appendOrRead, reads::readReceipt);
+        addGetRoute("/v1/configurations", appendOrRead, reads::listConfigurations);
         addGetRoute("/", status, monitoring::showStatus, "shard");
         addGetRoute("/metrics", status, monitoring::showMetrics);
         addGetRoute("/health", Set.of(), monitoring::showHealth);

@@ -258,9 +258,11 @@ final class AppenderIT {
 
     private static Reply appendBatch(int timeoutSeconds, HttpHeaders headers, String uri, String text)
             throws Exception {
+        ReceiptWriter receiptWriter = new ReceiptWriter(client::getConfigurations);
         return new AppendEndpoints(
                         new Appender(loadFiles(timeoutSeconds), client, spool, receipts),
-                        new ReceiptWriter(client::getConfigurations))
+                        receiptWriter,
+                        new DisclosureWriter(client, receiptWriter, null))
                 .appendBatch(createCall(headers, uri, text))
                 .get(timeoutSeconds + 20L, TimeUnit.SECONDS);
     }

@@ -49,7 +49,7 @@ final class GatewayEpochIT {
             Path genesisCopy = Files.copy(cluster.getDirectory().getGenesisFile(), root.resolve("genesis.json"));
             Files.writeString(
                     clientFile, Toml.override(Files.readString(clientFile), "genesis = '" + genesisCopy + "'"));
-            activateNextEpoch(cluster, "--revoke=3:9");
+            activateNextEpoch(cluster, root, "--revoke=3:9");
             assertThat(gateway.start()
                             .post("/v1/entries", "a", "Idempotency-Key", "a")
                             .statusCode())
@@ -101,7 +101,7 @@ final class GatewayEpochIT {
             int port = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
             Auditlog.runSuccessfully(
                     "member", "create", "--directory", home, "--name", "newcomer", "--address", "127.0.0.1:" + port);
-            activateNextEpoch(cluster, "--member=3=" + home.resolve("descriptor.json"));
+            activateNextEpoch(cluster, root, "--member=3=" + home.resolve("descriptor.json"));
             Path clientFile = home.resolve("client.toml");
             Auditlog.runSuccessfully(
                     "member",
@@ -180,7 +180,7 @@ final class GatewayEpochIT {
         }
     }
 
-    private void activateNextEpoch(LocalCluster cluster, String change) throws Exception {
+    static void activateNextEpoch(LocalCluster cluster, Path root, String change) throws Exception {
         Path genesis = cluster.getDirectory().getGenesisFile();
         Path proposal = root.resolve("proposal.json");
         Auditlog.Result result = Auditlog.run(
