@@ -8,11 +8,14 @@ import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.SignatureVerifier;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.curve.PrecomputingVerifier;
 
 /** Recently verified checkpoints, so that a quorum's signatures are checked once per checkpoint. Thread-safe. */
 final class CheckpointCache {
     private static final int CHECKPOINTS_PER_SHARD = 128;
+    private static final SignatureVerifier VERIFIER = PrecomputingVerifier.createForClient();
 
     private final Map<Origin, Map<Key, CertifiedCheckpoint>> shards = new ConcurrentHashMap<>();
 
@@ -36,7 +39,7 @@ final class CheckpointCache {
             if (cached != null) {
                 return cached;
             }
-            certified.verify(committee);
+            certified.verify(new Committee(committee.origin(), committee.configuration(), VERIFIER));
             if (verified.size() == CHECKPOINTS_PER_SHARD) {
                 verified.remove(verified.keySet().iterator().next());
             }

@@ -193,7 +193,12 @@ public final class Bundle implements Encodable {
     public boolean isSignedBy(PublicKey key, Committee committee) {
         return committee
                 .verifier()
-                .verify(key, getSignedMessage(committee.origin(), getEnd().lastLeafHash()), signature);
+                .findInvalid(List.of(createSignatureCheck(key, committee.origin())))
+                .isEmpty();
+    }
+
+    public SignatureCheck createSignatureCheck(PublicKey key, Origin origin) {
+        return new SignatureCheck(key, getSignedMessage(origin, getEnd().lastLeafHash()), signature);
     }
 
     /** Returns whether the key of every entry routes to the shard of {@code committee}. */

@@ -36,6 +36,11 @@ public record Committee(Origin origin, Configuration configuration, SignatureVer
                 && verifier.verify(configuration.members().get(member).signingKey(), message, signature);
     }
 
+    /** Returns the signers for which {@link #isSignedBy} is false. */
+    public MemberSet selectInvalidSigners(Bytes message, MemberSignatures signatures) {
+        return signatures.selectInvalid(configuration, Member::signingKey, message, verifier);
+    }
+
     public boolean isVrfOutputOf(int member, Bytes input, VrfOutput output) {
         return isVoter(member)
                 && verifier.verifyVrf(configuration.members().get(member).signingKey(), input, output);

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.format;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,14 +54,26 @@ public record MemberSignatures(MemberSet signers, List<Signature> signatures) im
             throw new VerificationException(
                     "found " + signers.size() + " distinct signers; expected at least " + configuration.getQuorum());
         }
-        int[] members = signers.toArray();
-        for (int i = 0; i < members.length; i++) {
-            if (!configuration.isVoter(members[i])
-                    || !verifier.verify(
-                            getKey.apply(configuration.members().get(members[i])), message, signatures.get(i))) {
-                throw new VerificationException("the signature of member " + members[i] + " is invalid");
-            }
+        MemberSet invalid = selectInvalid(configuration, getKey, message, verifier);
+        if (!invalid.isEmpty()) {
+            throw new VerificationException("the signature of member " + invalid.toArray()[0] + " is invalid");
         }
+    }
+
+    /** Returns the signers that are not voters, or whose signature is invalid. */
+    MemberSet selectInvalid(
+            Configuration configuration,
+            Function<Member, PublicKey> getKey,
+            Bytes message,
+            SignatureVerifier verifier) {
+        MemberSet voters = signers.intersect(configuration.getVoters());
+        List<SignatureCheck> checks = new ArrayList<>(voters.size());
+        for (int member : voters.toArray()) {
+            PublicKey key = getKey.apply(configuration.members().get(member));
+            checks.add(new SignatureCheck(key, message, signatures.get(signers.getRank(member))));
+        }
+        BitSet invalid = verifier.findInvalid(checks);
+        return signers.filter(member -> !voters.contains(member) || invalid.get(voters.getRank(member)));
     }
 
     @Override

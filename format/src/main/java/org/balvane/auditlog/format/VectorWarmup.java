@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
 
 /**
  * Gets a Vector API kernel compiled. Until C2 compiles it, a kernel allocates every vector and is far slower than scalar
@@ -26,7 +27,7 @@ public final class VectorWarmup {
         return IS_AVAILABLE;
     }
 
-    /** Loads the Vector API if conf/node.jvm.options asks for that. */
+    /** Loads the Vector API if conf/common.jvm.options asks for that. */
     private static boolean tryLoadModule() {
         if (!Boolean.getBoolean("auditlog.loadVectorModule")) {
             return false;
@@ -49,9 +50,10 @@ public final class VectorWarmup {
      * @param trainingTask raises the kernel's invocation counter
      */
     public static boolean runUntilCompiled(Runnable scalarTask, Runnable vectorTask, Runnable trainingTask) {
-        // Loading a second vector type deoptimizes a compiled kernel, so both load before either kernel is compiled.
+        // Loading another vector type deoptimizes a compiled kernel, so all load before any kernel is compiled.
         var _ = ByteVector.zero(ByteVector.SPECIES_PREFERRED);
         var _ = DoubleVector.zero(DoubleVector.SPECIES_PREFERRED);
+        var _ = LongVector.zero(LongVector.SPECIES_PREFERRED);
         long startNanos = System.nanoTime();
         long fastestScalarNanos = Long.MAX_VALUE;
         for (int round = 0; System.nanoTime() - startNanos < TIMEOUT.toNanos(); round++) {

@@ -11,6 +11,7 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.curve.PrecomputedKeys;
@@ -66,6 +67,11 @@ class Ed25519Test {
                                 || cases.get(i).isAcceptedBy(precomputed) != expected.get(i))
                         .mapToObj(cases::get))
                 .isEmpty();
+        BitSet invalid = precomputed.findInvalid(cases.stream()
+                .map(crafted -> new SignatureCheck(crafted.key(), crafted.message(), crafted.signature()))
+                .toList());
+        assertThat(IntStream.range(0, cases.size()).mapToObj(index -> !invalid.get(index)))
+                .isEqualTo(expected);
     }
 
     @Test

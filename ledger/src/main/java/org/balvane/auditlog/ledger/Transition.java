@@ -19,6 +19,8 @@ import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.SignatureCheck;
 import org.balvane.auditlog.format.SignatureVerifier;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
@@ -88,6 +90,7 @@ final class Transition {
         records.add(record);
     }
 
+    /** Leaves the bundle's signature to {@link #computeResult}. */
     void addBundle(Bundle bundle) throws VerificationException {
         checkRule(findPositionViolation());
         if (termStart) {
@@ -100,13 +103,6 @@ final class Transition {
         ClientRegistry clients = contents.clients();
         checkRule(clients.findViolation(bundle, contents.version()));
         checkRule(bundle.routesTo(committee) ? null : bundle + " has a key of another shard");
-        if (validation == Validation.FULL
-                && !bundle.isSignedBy(
-                        Objects.requireNonNull(
-                                clients.findKey(bundle.getProducer().getClientId())),
-                        committee)) {
-            throw new VerificationException(bundle + " has an invalid signature");
-        }
         contents = contents.withClients(clients.withBundle(bundle));
         bundles.add(bundle);
         entryCount = newEntryCount;
@@ -126,6 +122,9 @@ final class Transition {
 
     /** Returns the block's result, with the valid flag for a leader that asks for {@code requested}. */
     Result computeResult(Handover requested) throws VerificationException {
+        if (validation == Validation.FULL) {
+            verifyBundleSignatures();
+        }
         Result result = computeRequiredResult();
         if (carrier
                 || result.handover() != Handover.NONE
@@ -137,6 +136,19 @@ final class Transition {
         return requested == Handover.REMOTE
                 ? applyRemoteHandover(result)
                 : new Result(result.contents(), result.frontier(), result.summary(), requested);
+    }
+
+    /** No record follows a bundle, so each client still has the key that it had at its bundle. */
+    private void verifyBundleSignatures() throws VerificationException {
+        List<SignatureCheck> checks = new ArrayList<>(bundles.size());
+        for (Bundle bundle : bundles) {
+            PublicKey key = contents.clients().findKey(bundle.getProducer().getClientId());
+            checks.add(bundle.createSignatureCheck(Objects.requireNonNull(key), committee.origin()));
+        }
+        int invalidIndex = committee.verifier().findInvalid(checks).nextSetBit(0);
+        if (invalidIndex >= 0) {
+            throw new VerificationException(bundles.get(invalidIndex) + " has an invalid signature");
+        }
     }
 
     /** The header's eligible set omits the members before the successor, which makes it the ring's first candidate. */

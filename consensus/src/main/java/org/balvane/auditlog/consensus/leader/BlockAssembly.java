@@ -1,8 +1,8 @@
 package org.balvane.auditlog.consensus.leader;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.SignatureCheck;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
@@ -82,6 +83,8 @@ record BlockAssembly(
         }
     }
 
+    private record Candidate(BundlePool.Run run, Bundle bundle) {}
+
     private Draft createDraft(List<BundlePool.Run> forgedRuns, List<BundlePool.Run> refusedRuns) {
         BlockBuilder builder = new BlockBuilder(parent, leadership);
         for (ControlRecord record : records) {
@@ -90,7 +93,8 @@ record BlockAssembly(
             }
         }
         Map<ClientId, PublicKey> newKeys = new HashMap<>();
-        IdentityHashMap<BundlePool.Run, Bundle> verified = new IdentityHashMap<>();
+        List<Candidate> candidates = new ArrayList<>();
+        List<SignatureCheck> checks = new ArrayList<>();
         for (BundlePool.Run run : runs) {
             Bundle bundle = Bundle.concatenate(run.bundles());
             ClientId client = bundle.getProducer().getClientId();
@@ -109,16 +113,20 @@ record BlockAssembly(
                 key = certificate.publicKey();
                 newKeys.put(client, key);
             }
-            if (key != null && bundle.isSignedBy(key, committee)) {
-                verified.put(run, bundle);
+            if (key != null) {
+                candidates.add(new Candidate(run, bundle));
+                checks.add(bundle.createSignatureCheck(key, committee.origin()));
             } else {
                 forgedRuns.add(run);
             }
         }
-        for (BundlePool.Run run : runs) {
-            Bundle bundle = verified.get(run);
-            if (bundle != null && !builder.tryAdd(bundle)) {
-                (bundle.routesTo(committee) ? refusedRuns : forgedRuns).add(run);
+        BitSet forged = committee.verifier().findInvalid(checks);
+        for (int index = 0; index < candidates.size(); index++) {
+            Candidate candidate = candidates.get(index);
+            if (forged.get(index)) {
+                forgedRuns.add(candidate.run());
+            } else if (!builder.tryAdd(candidate.bundle())) {
+                (candidate.bundle().routesTo(committee) ? refusedRuns : forgedRuns).add(candidate.run());
             }
         }
         return builder.build(handover);

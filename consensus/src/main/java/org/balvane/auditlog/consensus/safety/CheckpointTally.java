@@ -6,6 +6,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** Assembles certified checkpoints from checkpoint votes. */
@@ -55,7 +56,7 @@ public final class CheckpointTally {
         if (!admit(voter, checkpoint)) {
             return;
         }
-        SignatureTally.Votes subject = tally.add(voter, checkpoint.height(), checkpoint, vote.signature());
+        SignatureTally<Checkpoint>.Votes subject = tally.add(voter, checkpoint.height(), checkpoint, vote.signature());
         if (subject != null) {
             count(checkpoint, subject);
         }
@@ -73,25 +74,27 @@ public final class CheckpointTally {
                 && checkpoint.height() > Math.max(certifiedHeight, head.getHeight());
     }
 
-    private void count(Checkpoint checkpoint, SignatureTally.Votes subject) {
-        MemberSet signers = subject.getVoters();
-        if (signers.size() <= context.getCommittee().getFaultLimit()) {
-            return;
-        }
+    private void count(Checkpoint checkpoint, SignatureTally<Checkpoint>.Votes subject) {
         BlockKey key = new BlockKey(checkpoint.height(), checkpoint.headerHash());
         boolean isNear = key.height() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH;
-        PendingBlock block = isNear ? tree.trackEndorsed(key, signers) : null;
-        if (block != null) {
-            tree.commitByCheckpointVotes(block, signers);
+        PendingBlock known = tree.find(key);
+        if (known != null && known.committed && known.endorsed) {
+            known.holders = known.holders.union(subject.getVoters());
+        } else if (isNear && subject.tryProve(context.getCommittee().getFaultLimit() + 1) != null) {
+            PendingBlock block = tree.trackEndorsed(key, subject.getVoters());
+            if (block != null) {
+                tree.commitByCheckpointVotes(block, subject.getVoters());
+            }
         }
-        if (signers.size() == context.getQuorum()) {
+        MemberSignatures signatures = subject.tryProve(context.getQuorum());
+        if (signatures != null) {
             certifiedHeight = key.height();
             tally.removeThrough(certifiedHeight);
             SignedHeader header = headers.find(key);
             if (header != null) {
-                head.accept(new CertifiedHeader(header.header(), subject.toSignatures()));
+                head.accept(new CertifiedHeader(header.header(), signatures));
             } else if (isNear) {
-                head.attach(key, subject.toSignatures());
+                head.attach(key, signatures);
             }
         }
     }

@@ -6,6 +6,7 @@ import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PrepareCertificate;
 
 /**
@@ -72,9 +73,11 @@ public final class PrepareTally {
 
     void onOwnVote(Prepare vote) {
         BlockId id = vote.block();
-        tally.getSubjects(id.height())
-                .forEach((other, otherVotes) ->
-                        requestContestedHeader(otherVotes.getVoters().toArray()[0], other));
+        tally.getSubjects(id.height()).forEach((other, otherVotes) -> {
+            if (!otherVotes.getVoters().isEmpty()) {
+                requestContestedHeader(otherVotes.getVoters().toArray()[0], other);
+            }
+        });
         if (id.height() > certifiedHeight) {
             count(context.self, vote, false);
         }
@@ -82,7 +85,7 @@ public final class PrepareTally {
 
     private void count(int voter, Prepare vote, boolean holdsBlock) {
         BlockId id = vote.block();
-        SignatureTally.Votes subject = tally.add(voter, id.height(), id, vote.signature());
+        SignatureTally<BlockId>.Votes subject = tally.add(voter, id.height(), id, vote.signature());
         // A repeated vote tracks the block too: the leader's first one cannot if it arrives before the election.
         MemberSet voters = getVoters(id);
         if (!voters.contains(voter)) {
@@ -103,9 +106,10 @@ public final class PrepareTally {
                 tree.trackRequired(key, block.holders, id.term());
             }
         }
-        if (subject != null && voters.size() == context.getQuorum()) {
+        MemberSignatures signatures = subject == null ? null : subject.tryProve(context.getQuorum());
+        if (signatures != null) {
             if (block != null) {
-                block.prepareCertificate = new PrepareCertificate(id, subject.toSignatures());
+                block.prepareCertificate = new PrepareCertificate(id, signatures);
                 block.quorumPreparedMillis = context.getTimeMillis();
             }
             certifiedHeight = id.height();

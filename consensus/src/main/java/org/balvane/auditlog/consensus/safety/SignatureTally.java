@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.safety;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,24 +14,47 @@ import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Signature;
 import org.jspecify.annotations.Nullable;
 
-/** Collects signed votes on subjects of type {@code K}, at most one valid vote per member and height. */
+/**
+ * Collects signed votes on subjects of type {@code K}, at most one per member and height. Their signatures are verified
+ * together once there are enough to prove something, which takes less than half the time of single checks.
+ */
 final class SignatureTally<K> {
     /** The votes on one subject. */
-    static final class Votes {
-        private final Bytes message;
+    final class Votes {
+        private final K subject;
         private final Map<Integer, Signature> signatures = new HashMap<>();
         private MemberSet voters = MemberSet.EMPTY;
+        private MemberSet unverifiedVoters = MemberSet.EMPTY;
 
-        private Votes(Bytes message) {
-            this.message = message;
+        private Votes(K subject) {
+            this.subject = subject;
         }
 
+        /** Includes the members whose signatures are not verified yet. */
         MemberSet getVoters() {
             return voters;
         }
 
-        MemberSignatures toSignatures() {
-            return MemberSignatures.of(signatures);
+        /** Returns the valid signatures, or null if there are fewer than {@code minCount}. Rejects the sender of an invalid one. */
+        @Nullable
+        MemberSignatures tryProve(int minCount) {
+            if (voters.size() >= minCount && !unverifiedVoters.isEmpty()) {
+                MemberSet invalid = context.getCommittee()
+                        .selectInvalidSigners(getMessage.apply(subject), collectSignatures(unverifiedVoters));
+                unverifiedVoters = MemberSet.EMPTY;
+                voters = voters.subtract(invalid);
+                for (int voter : invalid) {
+                    signatures.remove(voter);
+                    context.reject(voter, "invalid signature on a vote for " + subject);
+                }
+            }
+            return voters.size() >= minCount ? collectSignatures(voters) : null;
+        }
+
+        private MemberSignatures collectSignatures(MemberSet signers) {
+            return new MemberSignatures(
+                    signers,
+                    Arrays.stream(signers.toArray()).mapToObj(signatures::get).toList());
         }
     }
 
@@ -43,10 +67,7 @@ final class SignatureTally<K> {
         this.getMessage = getMessage;
     }
 
-    /**
-     * Verifies and counts a vote. Returns the subject's votes, or null if this one is repeated or invalid. Checking on
-     * arrival uses the time spent waiting for the quorum; the caller stops once it has one.
-     */
+    /** Counts a vote without verifying it. Returns the subject's votes, or null if the voter has voted at this height. */
     @Nullable
     Votes add(int voter, long height, K subject, Signature signature) {
         Map<K, Votes> subjects = votesByHeight.computeIfAbsent(height, _ -> new LinkedHashMap<>());
@@ -55,17 +76,12 @@ final class SignatureTally<K> {
                 return null;
             }
         }
-        Votes votes = subjects.get(subject);
-        if (votes == null) {
-            votes = new Votes(getMessage.apply(subject));
-        }
-        if (voter != context.self && !context.getCommittee().isSignedBy(voter, votes.message, signature)) {
-            context.reject(voter, "invalid signature on a vote at height " + height);
-            return null;
-        }
-        subjects.put(subject, votes);
+        Votes votes = subjects.computeIfAbsent(subject, Votes::new);
         votes.signatures.put(voter, signature);
         votes.voters = votes.voters.with(voter);
+        if (voter != context.self) {
+            votes.unverifiedVoters = votes.unverifiedVoters.with(voter);
+        }
         return votes;
     }
 

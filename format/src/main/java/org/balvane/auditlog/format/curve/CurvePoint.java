@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A point of edwards25519 in extended coordinates, on Bouncy Castle's field arithmetic. It serves {@link Ecvrf}. For signatures, it builds
- * the tables and encodes the result; {@link PointSum} does the rest. As in that library's own formulas, every factor is a sum of at most two
+ * the tables; {@link PointSums} does the rest. As in that library's own formulas, every factor is a sum of at most two
  * products, which its limbs hold without a carry. Immutable.
  */
 final class CurvePoint {
@@ -29,7 +29,8 @@ final class CurvePoint {
 
     private static final int[] D = multiply(createElement(-121665), invert(createElement(121666)));
     private static final int[] HALF = invert(createElement(2));
-    private static final CurvePoint IDENTITY =
+
+    static final CurvePoint IDENTITY =
             new CurvePoint(createElement(0), createElement(1), createElement(1), createElement(0));
 
     static final CurvePoint BASE =
@@ -74,24 +75,14 @@ final class CurvePoint {
                 : null;
     }
 
-    /** Returns the canonical encoding of (x / z, y / z), given as little-endian numbers below 2^255. */
-    static Bytes encode(byte[] x, byte[] y, byte[] z) {
-        return encodeAffine(decodeElement(x), decodeElement(y), invert(decodeElement(z)));
-    }
-
-    /** Returns the addend of the identity. */
-    static long[] createIdentityAddend() {
-        long[] addend = new long[ADDEND_LENGTH];
-        writeWords(HALF, addend, 0);
-        writeWords(HALF, addend, WORD_COUNT);
-        return addend;
+    /** Returns the words of the inverse of {@code element}, a little-endian number below 2^255. */
+    static long[] invertElement(byte[] element) {
+        return toWords(invert(decodeElement(element)));
     }
 
     /** Returns the words of d. */
     static long[] getCurveConstant() {
-        long[] words = new long[WORD_COUNT];
-        writeWords(D, words, 0);
-        return words;
+        return toWords(D);
     }
 
     /** Returns {@code points} as consecutive addends, with one inversion for all. */
@@ -216,6 +207,12 @@ final class CurvePoint {
         byte[] encoding = new byte[ENCODING_LENGTH];
         X25519Field.encode(canonical, encoding);
         return encoding;
+    }
+
+    private static long[] toWords(int[] element) {
+        long[] words = new long[WORD_COUNT];
+        writeWords(element, words, 0);
+        return words;
     }
 
     private static void writeWords(int[] element, long[] words, int offset) {

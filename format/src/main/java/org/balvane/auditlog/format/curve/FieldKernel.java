@@ -1,6 +1,8 @@
 package org.balvane.auditlog.format.curve;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -13,6 +15,7 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class FieldKernel {
     private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Long> WORD_SPECIES = LongVector.SPECIES_PREFERRED;
 
     static final int LANE_COUNT = SPECIES.length();
     static final int LIMB_COUNT = 12;
@@ -24,8 +27,19 @@ final class FieldKernel {
     /** Adding and subtracting the constant at index i rounds to a multiple of 2^w(i + 1). */
     private static final double[] ROUNDING_CONSTANTS = new double[LIMB_COUNT];
 
+    /** Three limbs fill a 64-bit word. These select limb i from its word. */
+    private static final int[] LIMB_SHIFTS = new int[LIMB_COUNT];
+
+    private static final long[] LIMB_MASKS = new long[LIMB_COUNT];
+
+    /** The bits of the double whose lowest mantissa bit has the weight 2^w(i). */
+    private static final long[] LIMB_EXPONENTS = new long[LIMB_COUNT];
+
     static {
         for (int limb = 0; limb < LIMB_COUNT; limb++) {
+            LIMB_SHIFTS[limb] = getExponent(limb) % Long.SIZE;
+            LIMB_MASKS[limb] = (1L << (getExponent(limb + 1) - getExponent(limb))) - 1;
+            LIMB_EXPONENTS[limb] = Double.doubleToLongBits(Math.scalb(1.0, 52 + getExponent(limb)));
             ROUNDING_CONSTANTS[limb] = Math.scalb(1.5, 52 + getExponent(limb + 1));
         }
     }
@@ -35,6 +49,25 @@ final class FieldKernel {
     /** Returns w({@code limb}). */
     static int getExponent(int limb) {
         return Math.ceilDiv(85 * limb, 4);
+    }
+
+    /**
+     * Converts one number below 2^255 in each lane to a factor. From {@code offset} on, {@code words} holds the lowest of
+     * four words of all lanes, then the next, and so on. Each is multiplied by its lane's sign, from {@code signOffset} on.
+     */
+    static void unpack(long[] words, int offset, double[] signs, int signOffset, double[] element) {
+        DoubleVector sign = DoubleVector.fromArray(SPECIES, signs, signOffset);
+        for (int limb = 0; limb < LIMB_COUNT; limb++) {
+            LongVector exponent = LongVector.broadcast(WORD_SPECIES, LIMB_EXPONENTS[limb]);
+            LongVector.fromArray(WORD_SPECIES, words, offset + limb / 3 * LANE_COUNT)
+                    .lanewise(VectorOperators.LSHR, LIMB_SHIFTS[limb])
+                    .and(LIMB_MASKS[limb])
+                    .or(exponent)
+                    .reinterpretAsDoubles()
+                    .sub(exponent.reinterpretAsDoubles())
+                    .mul(sign)
+                    .intoArray(element, limb * LANE_COUNT);
+        }
     }
 
     /**
@@ -107,6 +140,56 @@ final class FieldKernel {
             right1 = right0;
             right0 = folded;
         }
+
+        // Three carry chains run side by side, each into the second limb of the next. One chain would idle the
+        // processor.
+        DoubleVector carry;
+        carry = sum0.add(ROUNDING_CONSTANTS[0]).sub(ROUNDING_CONSTANTS[0]);
+        sum0 = sum0.sub(carry);
+        sum1 = sum1.add(carry);
+        carry = sum4.add(ROUNDING_CONSTANTS[4]).sub(ROUNDING_CONSTANTS[4]);
+        sum4 = sum4.sub(carry);
+        sum5 = sum5.add(carry);
+        carry = sum8.add(ROUNDING_CONSTANTS[8]).sub(ROUNDING_CONSTANTS[8]);
+        sum8 = sum8.sub(carry);
+        sum9 = sum9.add(carry);
+        carry = sum1.add(ROUNDING_CONSTANTS[1]).sub(ROUNDING_CONSTANTS[1]);
+        sum1 = sum1.sub(carry);
+        sum2 = sum2.add(carry);
+        carry = sum5.add(ROUNDING_CONSTANTS[5]).sub(ROUNDING_CONSTANTS[5]);
+        sum5 = sum5.sub(carry);
+        sum6 = sum6.add(carry);
+        carry = sum9.add(ROUNDING_CONSTANTS[9]).sub(ROUNDING_CONSTANTS[9]);
+        sum9 = sum9.sub(carry);
+        sum10 = sum10.add(carry);
+        carry = sum2.add(ROUNDING_CONSTANTS[2]).sub(ROUNDING_CONSTANTS[2]);
+        sum2 = sum2.sub(carry);
+        sum3 = sum3.add(carry);
+        carry = sum6.add(ROUNDING_CONSTANTS[6]).sub(ROUNDING_CONSTANTS[6]);
+        sum6 = sum6.sub(carry);
+        sum7 = sum7.add(carry);
+        carry = sum10.add(ROUNDING_CONSTANTS[10]).sub(ROUNDING_CONSTANTS[10]);
+        sum10 = sum10.sub(carry);
+        sum11 = sum11.add(carry);
+        carry = sum3.add(ROUNDING_CONSTANTS[3]).sub(ROUNDING_CONSTANTS[3]);
+        sum3 = sum3.sub(carry);
+        sum4 = sum4.add(carry);
+        carry = sum7.add(ROUNDING_CONSTANTS[7]).sub(ROUNDING_CONSTANTS[7]);
+        sum7 = sum7.sub(carry);
+        sum8 = sum8.add(carry);
+        carry = sum11.add(ROUNDING_CONSTANTS[11]).sub(ROUNDING_CONSTANTS[11]);
+        sum11 = sum11.sub(carry);
+        sum0 = sum0.add(carry.mul(FOLD));
+        carry = sum4.add(ROUNDING_CONSTANTS[4]).sub(ROUNDING_CONSTANTS[4]);
+        sum4 = sum4.sub(carry);
+        sum5 = sum5.add(carry);
+        carry = sum8.add(ROUNDING_CONSTANTS[8]).sub(ROUNDING_CONSTANTS[8]);
+        sum8 = sum8.sub(carry);
+        sum9 = sum9.add(carry);
+        carry = sum0.add(ROUNDING_CONSTANTS[0]).sub(ROUNDING_CONSTANTS[0]);
+        sum0 = sum0.sub(carry);
+        sum1 = sum1.add(carry);
+
         sum0.intoArray(product, 0);
         sum1.intoArray(product, LANE_COUNT);
         sum2.intoArray(product, 2 * LANE_COUNT);
@@ -119,17 +202,5 @@ final class FieldKernel {
         sum9.intoArray(product, 9 * LANE_COUNT);
         sum10.intoArray(product, 10 * LANE_COUNT);
         sum11.intoArray(product, 11 * LANE_COUNT);
-
-        DoubleVector carry = zero;
-        for (int limb = 0; limb < LIMB_COUNT; limb++) {
-            DoubleVector sum =
-                    DoubleVector.fromArray(SPECIES, product, limb * LANE_COUNT).add(carry);
-            carry = sum.add(ROUNDING_CONSTANTS[limb]).sub(ROUNDING_CONSTANTS[limb]);
-            sum.sub(carry).intoArray(product, limb * LANE_COUNT);
-        }
-        DoubleVector lowest = DoubleVector.fromArray(SPECIES, product, 0).add(carry.mul(FOLD));
-        carry = lowest.add(ROUNDING_CONSTANTS[0]).sub(ROUNDING_CONSTANTS[0]);
-        lowest.sub(carry).intoArray(product, 0);
-        DoubleVector.fromArray(SPECIES, product, LANE_COUNT).add(carry).intoArray(product, LANE_COUNT);
     }
 }

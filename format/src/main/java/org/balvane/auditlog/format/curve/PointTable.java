@@ -2,7 +2,6 @@ package org.balvane.auditlog.format.curve;
 
 import static org.balvane.auditlog.format.curve.CurvePoint.ADDEND_LENGTH;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +16,7 @@ final class PointTable {
     private final int digitBits;
     private final int maxDigit;
 
-    /** For each digit position p, the addends of 1 to {@code maxDigit} times 2^(p * digitBits) times the point. */
+    /** For each digit position p, the addends of 0 to {@code maxDigit} times 2^(p * digitBits) times the point. */
     private final long[] addends;
 
     PointTable(CurvePoint point, int digitBits) {
@@ -26,8 +25,8 @@ final class PointTable {
         List<CurvePoint> multiples = new ArrayList<>();
         CurvePoint unit = point;
         for (int position = 0; position < getDigitCount(digitBits); position++) {
-            multiples.add(unit);
-            for (int digit = 2; digit <= maxDigit; digit++) {
+            multiples.add(CurvePoint.IDENTITY);
+            for (int digit = 1; digit <= maxDigit; digit++) {
                 multiples.add(multiples.getLast().add(unit));
             }
             unit = multiples.getLast().add(multiples.getLast());
@@ -39,25 +38,20 @@ final class PointTable {
         return Math.ceilDiv(SCALAR_BITS, digitBits);
     }
 
-    /** Adds {@code scalar} times the point to {@code sum}. The scalar's magnitude must be below 2^253. */
-    void addMultiple(BigInteger scalar, PointSum sum) {
-        byte[] magnitude = scalar.abs().toByteArray();
-        int remainingByteCount = magnitude.length;
-        int bits = 0;
-        int bitCount = 0;
-        for (int position = 0; remainingByteCount > 0 || bits != 0; position++) {
-            for (; bitCount < digitBits && remainingByteCount > 0; bitCount += Byte.SIZE) {
-                bits += (magnitude[--remainingByteCount] & 0xff) << bitCount;
-            }
-            int digit = ((bits + maxDigit) & (2 * maxDigit - 1)) - maxDigit;
-            bits = (bits - digit) >> digitBits;
-            bitCount -= digitBits;
-            if (digit != 0) {
-                sum.add(
-                        addends,
-                        (position * maxDigit + Math.abs(digit) - 1) * ADDEND_LENGTH,
-                        digit * scalar.signum() < 0);
-            }
+    /** Adds {@code scalar}, which is below 2^253, times the point to sum {@code sumIndex}, or subtracts that. */
+    void addMultiple(PublicScalar scalar, boolean isSubtracted, PointSums sums, int sumIndex) {
+        int digitCount = getDigitCount(digitBits);
+        int carry = 0;
+        for (int position = 0; position < digitCount; position++) {
+            int bits = scalar.getBits(position * digitBits, digitBits) + carry;
+            // The digit is above -maxDigit, and at most maxDigit.
+            carry = (bits + maxDigit - 1) >> digitBits;
+            int digit = bits - (carry << digitBits);
+            sums.add(
+                    sumIndex,
+                    addends,
+                    (position * (maxDigit + 1) + Math.abs(digit)) * ADDEND_LENGTH,
+                    carry ^ (isSubtracted ? 1 : 0));
         }
     }
 }

@@ -25,7 +25,7 @@ final class TableBuilder implements Executor {
 
     /** Initialized by the first task. */
     private static final class Warmup {
-        static final boolean IS_KERNEL_FASTER = runWarmup();
+        static final boolean IS_KERNEL_FASTER = VectorWarmup.isAvailable() && runWarmup();
     }
 
     @Override
@@ -41,11 +41,15 @@ final class TableBuilder implements Executor {
         Ed25519 key = Ed25519.generate();
         Signature signature = key.sign(Bytes.EMPTY);
         double[] element = new double[FieldKernel.ARRAY_LENGTH];
-        int multiplicationCount = PointSum.countMultiplications(PrecomputedKey.MAX_ADDEND_COUNT);
+        long[] words = new long[FieldKernel.ARRAY_LENGTH];
+        int stepCount = Math.ceilDiv(LaneVerifier.ADDEND_COUNT, FieldKernel.LANE_COUNT);
         return VectorWarmup.runUntilCompiled(
                 () -> Ed25519.VERIFIER.verify(key.getPublicKey(), Bytes.EMPTY, signature),
                 () -> {
-                    for (int count = 0; count < multiplicationCount; count++) {
+                    for (int count = 0; count < 3 * stepCount; count++) {
+                        FieldKernel.unpack(words, 0, element, 0, element);
+                    }
+                    for (int count = 0; count < PointSums.countMultiplications(stepCount); count++) {
                         FieldKernel.multiply(element, 1, element, element, -1, element, element);
                     }
                 },

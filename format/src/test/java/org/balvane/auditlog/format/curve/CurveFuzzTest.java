@@ -10,7 +10,9 @@ import static org.balvane.auditlog.format.EdwardsPoint.PRIME;
 import static org.balvane.auditlog.format.EdwardsPoint.encodeLittleEndian;
 
 import java.math.BigInteger;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
@@ -22,7 +24,11 @@ import org.balvane.auditlog.format.EdwardsPoint;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignatureCheck;
 import org.balvane.auditlog.format.SignatureVerifier;
+import org.bouncycastle.util.Arrays;
+import org.bouncycastle.util.BigIntegers;
+import org.bouncycastle.util.Pack;
 import org.junit.jupiter.api.Test;
 
 /** Compares this package with AWS-LC and with textbook arithmetic. {@code -Dcurve.seeds=N} runs it for longer. */
@@ -31,7 +37,8 @@ class CurveFuzzTest {
     private static final List<EdwardsPoint> TORSION = EdwardsPoint.listTorsionPoints();
 
     /** All threads share it, so that tables are built and evicted during other checks. */
-    private final SignatureVerifier verifier = new PrecomputingVerifier(Runnable::run);
+    private final SignatureVerifier verifier =
+            new PrecomputingVerifier(Runnable::run, PrecomputingVerifier.NODE_CHECK_COUNT);
 
     @Test
     void craftedSignaturesGetTheVerdictsOfAwsLc() {
@@ -49,19 +56,22 @@ class CurveFuzzTest {
                 byte[] array = new byte[random.nextInt(300) + 1];
                 random.nextBytes(array);
                 Bytes message = Bytes.wrap(array, 1, array.length - 1);
+                Map<SignatureCheck, Boolean> verdicts = new LinkedHashMap<>();
                 for (int torsion = 0; torsion < 8; torsion++) {
                     Bytes commitment = commitments.get(torsion);
                     BigInteger challenge = EdwardsPoint.computeChallenge(commitment, key.bytes(), message);
                     BigInteger response = challenge.multiply(secret).add(nonce).mod(ORDER);
                     boolean isValid = (torsion + challenge.intValue() * keyTorsion) % 8 == 0;
-                    checkVerdict(key, message, commitment, response, isValid);
+                    verdicts.put(createCheck(key, message, commitment, response), isValid);
                     if (isValid) {
                         BigInteger multiple = ORDER.multiply(BigInteger.valueOf(random.nextInt(1, 15)));
-                        checkVerdict(key, message, commitment, response.add(multiple), false);
-                        checkVerdict(key, message, commitment, response.flipBit(random.nextInt(256)), false);
-                        checkVerdict(key, message, commitment, drawNumber(random, TWO.pow(256)), false);
+                        verdicts.put(createCheck(key, message, commitment, response.add(multiple)), false);
+                        verdicts.put(
+                                createCheck(key, message, commitment, response.flipBit(random.nextInt(256))), false);
+                        verdicts.put(createCheck(key, message, commitment, drawNumber(random, TWO.pow(256))), false);
                     }
                 }
+                checkVerdicts(verdicts, random);
             }
         });
     }
@@ -87,42 +97,86 @@ class CurveFuzzTest {
     @Test
     void extremeCoordinatesGetTheCanonicalEncoding() {
         runSeeds(random -> {
-            for (int round = 0; round < 1000; round++) {
+            double[] product = new double[FieldKernel.ARRAY_LENGTH];
+            double[] factor = new double[FieldKernel.ARRAY_LENGTH];
+            byte[] encoding = new byte[CurvePoint.ENCODING_LENGTH];
+            for (int round = 0; round < 2000; round++) {
                 BigInteger z = drawNumber(random, PRIME.subtract(ONE)).add(ONE);
-                EdwardsPoint expected = new EdwardsPoint(drawNumber(random, PRIME), drawNumber(random, PRIME));
+                BigInteger expected = drawNumber(random, PRIME);
+                long[] words = Pack.littleEndianToLong(
+                        encodeUnreduced(expected.multiply(z), random), 0, CurvePoint.WORD_COUNT);
+                LaneElements.broadcast(words, product);
+                LaneElements.broadcast(CurvePoint.invertElement(encodeUnreduced(z, random)), factor);
 
-                Bytes actual = CurvePoint.encode(
-                        encodeUnreduced(expected.x().multiply(z), random),
-                        encodeUnreduced(expected.y().multiply(z), random),
-                        encodeUnreduced(z, random));
+                FieldKernel.multiply(product, 0, product, factor, 0, factor, product);
+                LaneElements.read(product, 0, encoding);
 
-                assertThat(actual).as("%s, z %s", expected, z).isEqualTo(expected.encode());
+                assertThat(Bytes.wrap(encoding)).as("%s, z %s", expected, z).isEqualTo(encodeLittleEndian(expected));
             }
         });
     }
 
-    private void checkVerdict(PublicKey key, Bytes message, Bytes commitment, BigInteger response, boolean expected) {
-        Signature signature = new Signature(new Encoder()
-                .writeRaw(commitment)
-                .writeRaw(encodeLittleEndian(response))
-                .toBytes());
-        assertThat(verifier.verify(key, message, signature))
-                .as("%s %s %s", key, message, signature)
-                .isEqualTo(expected)
-                .isEqualTo(Ed25519.VERIFIER.verify(key, message, signature));
+    @Test
+    void extremeChallengesGetTheLeastResidue() {
+        runSeeds(random -> {
+            PublicScalar scalar = new PublicScalar();
+            for (int round = 0; round < 20_000; round++) {
+                BigInteger residue = random.nextBoolean()
+                        ? drawNumber(random, ORDER)
+                        : drawNumber(random, ORDER).add(TWO.pow(252)).mod(ORDER);
+                BigInteger value = random.nextBoolean()
+                        ? drawNumber(random, TWO.pow(512))
+                        : drawNumber(random, TWO.pow(512).divide(ORDER))
+                                .multiply(ORDER)
+                                .add(residue);
+                scalar.set(Arrays.reverse(BigIntegers.asUnsignedByteArray(64, value)), 0, 64);
+
+                scalar.reduce();
+
+                BigInteger actual = ZERO;
+                for (int bit = 480; bit >= 0; bit -= 16) {
+                    actual = actual.shiftLeft(16).add(BigInteger.valueOf(scalar.getBits(bit, 16)));
+                }
+                assertThat(actual).as("value %s", value).isEqualTo(value.mod(ORDER));
+            }
+        });
+    }
+
+    private static SignatureCheck createCheck(PublicKey key, Bytes message, Bytes commitment, BigInteger response) {
+        return new SignatureCheck(
+                key,
+                message,
+                new Signature(new Encoder()
+                        .writeRaw(commitment)
+                        .writeRaw(encodeLittleEndian(response))
+                        .toBytes()));
+    }
+
+    /** Verifies each signature alone, and in a batch of random size and order. */
+    private void checkVerdicts(Map<SignatureCheck, Boolean> expected, Random random) {
+        expected.forEach(
+                (check, isValid) -> assertThat(verifier.verify(check.key(), check.message(), check.signature()))
+                        .as("%s", check)
+                        .isEqualTo(isValid)
+                        .isEqualTo(Ed25519.VERIFIER.verify(check.key(), check.message(), check.signature())));
+        List<SignatureCheck> checks = List.copyOf(expected.keySet());
+        List<SignatureCheck> batch = random.ints(random.nextInt(40), 0, checks.size())
+                .mapToObj(checks::get)
+                .toList();
+        assertThat(verifier.findInvalid(batch).stream().toArray())
+                .as("%s", batch)
+                .containsExactly(IntStream.range(0, batch.size())
+                        .filter(index -> !expected.get(batch.get(index)))
+                        .toArray());
     }
 
     /** Adds two multiples, the second often cancelling or repeating the first. */
     private static void checkProduct(EdwardsPoint reference, CurvePoint point, Random random) {
-        PointTable table = new PointTable(Objects.requireNonNull(point), 5);
-        PointSum sum = new PointSum(2 * PointTable.getDigitCount(5));
+        PointTable table = new PointTable(Objects.requireNonNull(point), PrecomputedKey.DIGIT_BITS);
         BigInteger first = drawNumber(random, TWO.pow(253));
         for (BigInteger second :
                 List.of(first, first.negate(), drawNumber(random, TWO.pow(253)).negate())) {
-            table.addMultiple(first, sum);
-            table.addMultiple(second, sum);
-
-            assertThat(sum.finish())
+            assertThat(PrecomputedKeys.sumMultiples(table, 1 + random.nextInt(FieldKernel.LANE_COUNT), first, second))
                     .as("%s, scalars %s and %s", reference, first, second)
                     .isEqualTo(reference
                             .multiply(first.add(second).mod(ORDER.shiftLeft(3)))

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -53,9 +54,21 @@ class FieldKernelTest {
     void writtenElementsAreValidFactors() {
         double[] lanes = new double[ARRAY_LENGTH];
 
-        LaneElements.write(new long[] {-1, -1, -1, Long.MAX_VALUE}, 0, -1, lanes, 0);
+        long[] words = new long[CurvePoint.WORD_COUNT * LANE_COUNT];
+        for (int index = 0; index < words.length; index++) {
+            words[index] = index < 3 * LANE_COUNT ? -1 : Long.MAX_VALUE;
+        }
+
+        FieldKernel.unpack(
+                words, 0, DoubleStream.generate(() -> -1).limit(LANE_COUNT).toArray(), 0, lanes);
 
         assertThat(getValue(lanes, 0)).isEqualTo(BigInteger.ONE.subtract(BigInteger.TWO.pow(255)));
+        checkLimbs(lanes, 1);
+
+        LaneElements.broadcast(new long[] {-1, -1, -1, Long.MAX_VALUE}, lanes);
+
+        assertThat(getValue(lanes, LANE_COUNT - 1))
+                .isEqualTo(BigInteger.TWO.pow(255).subtract(BigInteger.ONE));
         checkLimbs(lanes, 1);
     }
 
@@ -73,9 +86,10 @@ class FieldKernelTest {
                     getValue(inputs[0], lane).add(getValue(inputs[1], lane).multiply(BigInteger.valueOf(sign)));
             BigInteger right =
                     getValue(inputs[2], lane).add(getValue(inputs[3], lane).multiply(BigInteger.valueOf(sign)));
-            BigInteger actual = new BigInteger(1, Arrays.reverse(LaneElements.read(product, lane)));
-            assertThat(actual.bitLength()).isLessThanOrEqualTo(255);
-            assertThat(actual.mod(PRIME)).isEqualTo(left.multiply(right).mod(PRIME));
+            byte[] encoding = new byte[CurvePoint.ENCODING_LENGTH];
+            LaneElements.read(product, lane, encoding);
+            assertThat(new BigInteger(1, Arrays.reverse(encoding)))
+                    .isEqualTo(left.multiply(right).mod(PRIME));
         }
     }
 

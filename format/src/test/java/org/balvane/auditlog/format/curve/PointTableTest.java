@@ -10,17 +10,17 @@ import static org.balvane.auditlog.format.EdwardsPoint.ORDER;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.PublicKey;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PointTableTest {
     @ParameterizedTest
-    @ValueSource(ints = {5, 9})
+    @ValueSource(ints = {6, 10})
     void extremeDigitsAndCarriesGiveTheTextbookProduct(int digitBits) {
         PointTable table =
                 new PointTable(Objects.requireNonNull(CurvePoint.decode(new PublicKey(BASE.encode()))), digitBits);
-        PointSum sum = new PointSum(PointTable.getDigitCount(digitBits));
         BigInteger largestDigits = ZERO;
         for (int bit = digitBits - 1; bit < 253; bit += digitBits) {
             largestDigits = largestDigits.setBit(bit);
@@ -34,13 +34,15 @@ class PointTableTest {
                 TWO.pow(253).subtract(ONE),
                 ORDER.subtract(ONE),
                 largestDigits,
+                largestDigits.add(ONE),
                 largestDigits.subtract(ONE))) {
             for (BigInteger scalar : List.of(magnitude, magnitude.negate())) {
-                table.addMultiple(scalar, sum);
-
-                assertThat(sum.finish())
-                        .as("scalar %s", scalar)
-                        .isEqualTo(BASE.multiply(scalar.mod(ORDER)).encode());
+                Bytes expected = BASE.multiply(scalar.mod(ORDER)).encode();
+                for (int sumCount = 1; sumCount <= FieldKernel.LANE_COUNT; sumCount++) {
+                    assertThat(PrecomputedKeys.sumMultiples(table, sumCount, scalar))
+                            .as("scalar %s, %d sums", scalar, sumCount)
+                            .isEqualTo(expected);
+                }
             }
         }
     }

@@ -9,6 +9,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -39,7 +40,13 @@ enum PlantedBug {
     COMMIT_VOTE_BEFORE_THE_LOCK_IS_SYNCED(
             "consensus.safety.VoteJournal", "getDurable", redirectField("durable", "current")),
     LOCK_FALLS_IN_A_NEW_TERM("consensus.safety.VoteState", "withProof", readFieldAsNull("lock")),
-    BUNDLE_SIGNATURES_UNCHECKED("format.Bundle", "isSignedBy", returnBoolean(true)),
+    BUNDLE_SIGNATURES_UNCHECKED("format.SignatureVerifier", "findInvalid", replaceBody(code -> {
+        ClassDesc bitSet = ClassDesc.of(BitSet.class.getName());
+        code.new_(bitSet)
+                .dup()
+                .invokespecial(bitSet, ConstantDescs.INIT_NAME, ConstantDescs.MTD_void)
+                .areturn();
+    })),
     READ_WITHOUT_CONFIRMATION(
             "consensus.replica.Replica",
             "confirmFreshness",
