@@ -62,7 +62,7 @@ func (s *shardState) activatePendingChange(next *configuration) {
 		if r.tallies[0].observers.contains(member) || r.tallies[1].observers.contains(member) || r.tallies[2].observers.contains(member) {
 			observerCount++
 		} else {
-			require(r.voters.contains(member) || r.window >= s.pending.window+windowsPerDay, "learner %d is not ready", member)
+			require(r.voters.contains(member) || r.window >= s.pending.window+7*windowsPerDay, "learner %d is not ready", member)
 		}
 	}
 	require(observerCount >= next.signingKeys.getQuorumSize(), "only %d voters of epoch %d have reported recently", observerCount, next.epoch)

@@ -137,18 +137,6 @@ public final class LedgerState {
                 : pending.getLearners(getConfigurations().getNewest());
     }
 
-    /** Returns the pending configuration if the next block could activate it and every learner is ready, or null. */
-    public @Nullable SignedConfiguration findDueConfiguration() {
-        SignedConfiguration successor = getPendingConfiguration();
-        return successor != null
-                        && getLearners()
-                                .subtract(contents.reputation().windows().getObservers())
-                                .isEmpty()
-                        && isAdmissible(successor)
-                ? successor
-                : null;
-    }
-
     /** Returns the record that takes the shard one step toward {@code successor}. */
     public ControlRecord createSuccessorRecord(SignedConfiguration successor) {
         return contents.pending() == null && contents.changesVoters(successor.configuration())

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PendingChange(SignedConfiguration successor, long window, Section section) {
     /** A signature cannot be withdrawn, so a newcomer that stays away for this long no longer blocks all later changes. */
-    static final int LEARNER_TIMEOUT_WINDOW_COUNT = MemberReputation.DAY_WINDOW_COUNT;
+    static final int LEARNER_TIMEOUT_WINDOW_COUNT = 7 * MemberReputation.DAY_WINDOW_COUNT;
 
     static PendingChange create(SignedConfiguration successor, long window) {
         return new PendingChange(

@@ -32,7 +32,7 @@ final class MemberChangeTest {
         assertThat(chain.getState().findViolation(successor)).contains("members [8] have not caught up");
 
         chain.appendRecords(List.of(chain.signReadiness(8)));
-        assertThat(chain.getState().findDueConfiguration()).isEqualTo(successor);
+        assertThat(chain.getState().findViolation(successor)).isNull();
         assertThat(chain.appendRecords(List.of(successor)).header().handover()).isEqualTo(Handover.CONFIGURATION);
         assertThat(chain.getState().getHeader().summary().eligible())
                 .isEqualTo(MemberSet.ofAll(9).without(0));
@@ -71,11 +71,11 @@ final class MemberChangeTest {
 
         appendReports(5);
 
-        assertThat(chain.getState().findDueConfiguration()).isEqualTo(successor);
+        assertThat(chain.getState().findViolation(successor)).isNull();
     }
 
     @Test
-    void absentLearnerBlocksTheChangeForADayAndNeverMakesItDue() {
+    void absentLearnerBlocksTheChangeOnlyUntilTheTimeout() {
         SignedConfiguration successor = announceChange(1, MemberSet.EMPTY);
         appendReports(0, 1, 2, 3, 4, 5);
         ScoringWindows windows = chain.getState().getContents().reputation().windows();
@@ -85,7 +85,6 @@ final class MemberChangeTest {
                 .contains("have not caught up");
         assertThat(PendingChange.create(successor, oldWindow).findDelay(cluster.chain.getNewest(), windows))
                 .isNull();
-        assertThat(chain.getState().findDueConfiguration()).isNull();
     }
 
     @Test

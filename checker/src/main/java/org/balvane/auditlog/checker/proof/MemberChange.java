@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks that the voters change only after an announcement, and after each newcomer has stated its readiness. */
 final class MemberChange {
     /** One less than the ledger's, since a header has the window after its block. */
-    private static final long LEARNER_TIMEOUT_WINDOW_COUNT = 43_199;
+    private static final long LEARNER_TIMEOUT_WINDOW_COUNT = 302_399;
 
     private final BitSet readyMembers = new BitSet();
     private @Nullable Epoch pending;

@@ -410,8 +410,7 @@ public final class Uplink {
         if (now - heartbeatMillis >= intervalMillis) {
             heartbeatMillis = now;
             long workMillis = context.getWorkMillis();
-            for (int member : context.getOtherVoters()) {
-                transmit(
+            for (int member : context.getOtherVoters().union(context.getGuests())) { transmit(
                         MemberSet.of(member),
                         estimator.createHeartbeat(
                                 member,

@@ -126,6 +126,10 @@ public final class RecordPool {
 
     public void onCheckpoint() {
         records.entrySet().removeIf(entry -> !entry.getKey().isOpenFor(entry.getValue(), tree.getRoot()));
+        SignedConfiguration due = tree.getRoot().getPendingConfiguration();
+        if (due != null && isNew(due)) {
+            add(due);
+        }
         upgradeVoter.onCheckpoint();
         LedgerUpgrade upgrade = upgradeVoter.findCertifiedUpgrade();
         if (upgrade != null) {

@@ -97,7 +97,11 @@ public final class Peers implements PeerClaims {
         return context.getOtherVoters().filter(member -> predicate.test(peers.get(member)));
     }
 
-    /** Returns the reachable peers that are not muted. */
+    public MemberSet selectGuests(Predicate<Peer> predicate) {
+        return context.getGuests().filter(member -> progress.isReachable(member) && !context.isMuted(member) && predicate.test(peers.get(member)));
+    }
+
+    /** Returns the reachable voters that are not muted. */
     public MemberSet getUsable() {
         return progress.getReachable().filter(member -> !context.isMuted(member));
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.recovery;
 
+import org.balvane.auditlog.ledger.LedgerState;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.StoredState;
@@ -99,9 +100,7 @@ public final class Recovery {
                 prepareVoter.raisePreparedTip(block.getId());
             }
         }
-        if (!votes.isIntact()) {
-            markRolledBack("the disk is empty or has lost synced data");
-        }
+        warnOfLostDisk();
     }
 
     /** An earlier boot may have cast a term vote in this term. */
@@ -120,6 +119,7 @@ public final class Recovery {
     }
 
     public void onEpochChange() {
+        warnOfLostDisk();
         answered = MemberSet.EMPTY;
         intactAnswered = MemberSet.EMPTY;
         quorumMillis = Long.MAX_VALUE;
@@ -190,7 +190,7 @@ public final class Recovery {
         if (quorumMillis <= now
                 && (answered.equals(context.getOtherVoters())
                         || now - quorumMillis >= timeouts.getRetransmissionMillis())
-                && isCaughtUp()) {
+                && isCaughtUp() && !mayHaveVotedInLaterEpoch()) {
             votes.trustBlankDisk();
             votes.allowWrites();
             if (votes.isSynced()) {
@@ -218,7 +218,7 @@ public final class Recovery {
     }
 
     private int countAnswers() {
-        return getCountedPeers().size() + (votes.isIntact() ? 1 : 0);
+        return getCountedPeers().size() + (votes.isIntact() && context.isVoter() ? 1 : 0);
     }
 
     private MemberSet getCountedPeers() {
@@ -230,6 +230,16 @@ public final class Recovery {
         return (lock == null
                         || tree.tryObtainLock(lock.block(), lock.signatures().signers(), votes.getTerm()))
                 && tree.getRootHeight() >= targetHeight;
+    }
+
+    /**
+     * Retired members can stay in their last epoch and still be a quorum of it. One of them is locked on that epoch's last block, so a lost disk
+     * recovers only in the next epoch.
+     */
+    private boolean mayHaveVotedInLaterEpoch() {
+        PrepareCertificate lock = votes.get().lock();
+        LedgerState locked = votes.isIntact() || lock == null ? null : tree.findState(BlockKey.of(lock.block()));
+        return locked != null && !locked.getConfigurations().getNewest().getVoters().equals(context.getCommittee().getVoters());
     }
 
     private void adopt(int sender, RecoveryReply reply) throws VerificationException {
@@ -256,6 +266,13 @@ public final class Recovery {
                 markRolledBack("a peer holds this node's vote at height "
                         + vote.block().height() + ", whose block the disk lacks");
             }
+        }
+    }
+
+    /** A learner starts on an empty disk, and has forgotten nothing. */
+    private void warnOfLostDisk() {
+        if (!votes.isIntact() && context.isVoter()) {
+            markRolledBack("the disk is empty or has lost synced data");
         }
     }
 

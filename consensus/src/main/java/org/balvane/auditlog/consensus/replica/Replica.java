@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.replica;
 
+import org.balvane.auditlog.consensus.recovery.Learner;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -190,6 +191,7 @@ public final class Replica {
     private final Retransmitter retransmitter;
     private final VoteRequester voteRequester;
     private final FreshnessCheck freshness;
+    private final Learner learner;
     private @Nullable StoredState unloaded;
 
     @SuppressWarnings("NullAway") // The two method references are only called after construction.
@@ -337,6 +339,7 @@ public final class Replica {
                 commitVoter,
                 checkpointVoter,
                 checkpointTally);
+        learner = new Learner(context, timeouts, progress, tree);
         freshness = new FreshnessCheck(context, timeouts, tree, votes);
     }
 
@@ -365,7 +368,10 @@ public final class Replica {
 
     public void onMessage(int sender, Message message) {
         if (!context.getOtherVoters().contains(sender)) {
-            return;
+            if (sender == context.self || !message.isAcceptedFromGuest()) {
+                return;
+            }
+            context.addGuests(MemberSet.of(sender));
         }
         if (context.isMuted(sender)) {
             // A leader must not escape its ban this way. Any peer can cause as many checks with authentic headers.
@@ -462,9 +468,10 @@ public final class Replica {
     }
 
     /** Offers evidence, a configuration or an anchor. A record that the log cannot take is ignored. */
-    public void submitRecord(ControlRecord record) {
+    public void submitRecord(ControlRecord submitted) {
+        ControlRecord record = submitted instanceof SignedConfiguration successor ? tree.getRoot().createSuccessorRecord(successor) : submitted;
         if (acceptRecord(context.self, record)) {
-            if (record instanceof SignedConfiguration) {
+            if (submitted instanceof SignedConfiguration || !context.isVoter()) {
                 context.broadcast(new RecordOffer(record));
             } else if (votes.getLeader() >= 0) {
                 context.send(votes.getLeader(), new RecordOffer(record));
@@ -555,8 +562,7 @@ public final class Replica {
     }
 
     private boolean isAvailable() {
-        return context.isRecovered()
-                && !lagging.isSet()
+        return context.isRecovered() && context.isVoter() && !lagging.isSet()
                 && progress.getReachable().size() + 1 >= context.getQuorum();
     }
 
@@ -639,6 +645,7 @@ public final class Replica {
         estimator.update(progress.getQuorumCandidates(), context.getWorkMillis());
         uplink.tick();
         lagging.update(progress.classify(tree.getRootHeight()) != PeerState.CURRENT);
+        learner.tick();
         retransmitter.tick();
         voteRequester.tick();
         forwarder.tick();

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.runtime;
 
+import org.balvane.auditlog.format.Configuration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -51,6 +52,7 @@ public final class Context {
     private Runnable advance = () -> {};
     private Committee committee;
     private MemberSet otherVoters;
+    private MemberSet guests = MemberSet.EMPTY;
     private @Nullable Signer signer;
     private boolean recovered;
     private boolean changed;
@@ -101,12 +103,26 @@ public final class Context {
         return otherVoters;
     }
 
+    /** Returns the peers outside the committee: learners, and the voters of other epochs. They take part only in catch-up. */
+    public MemberSet getGuests() {
+        return guests;
+    }
+
+    public void addGuests(MemberSet members) {
+        guests = guests.union(members.subtract(otherVoters).without(self));
+    }
+
+    public boolean isVoter() {
+        return committee.isVoter(self);
+    }
+
     public int getVoterCount() {
         return committee.configuration().getVoterCount();
     }
 
+    /** Returns a bound on the numbers of this node and its peers. */
     public int getSlotCount() {
-        return committee.configuration().getSlotCount();
+        return guests.isEmpty() && isVoter() ? committee.configuration().getSlotCount() : Limits.MAX_MEMBER_COUNT;
     }
 
     public int getQuorum() {
@@ -121,8 +137,9 @@ public final class Context {
     public void setCommittee(Committee newCommittee) {
         committee = newCommittee;
         otherVoters = committee.getVoters().without(self);
+        guests = MemberSet.EMPTY;
         signer = null;
-        if (!selectSigner()) {
+        if (isVoter() && !selectSigner()) {
             listener.onWarning(
                     Warning.MISSING_KEY, self, "no local signing key is in the configuration of epoch " + getEpoch());
         }
@@ -130,14 +147,19 @@ public final class Context {
 
     /** Looks for the epoch's signing key, which an operator may add at any time. Returns whether there is one. */
     public boolean selectSigner() {
-        if (signer == null) {
-            PublicKey expected = committee.configuration().members().get(self).signingKey();
-            signer = config.signers().stream()
-                    .filter(key -> key.getPublicKey().equals(expected))
-                    .findFirst()
-                    .orElse(null);
+        if (signer == null && isVoter()) {
+            signer = findSigner(committee.configuration());
         }
         return signer != null;
+    }
+
+    /** Returns this member's key of {@code configuration}, or null if the node lacks it. */
+    public @Nullable Signer findSigner(Configuration configuration) {
+        PublicKey expected = configuration.members().get(self).signingKey();
+        return config.signers().stream()
+                .filter(key -> key.getPublicKey().equals(expected))
+                .findFirst()
+                .orElse(null);
     }
 
     public boolean isRecovered() {
@@ -163,7 +185,7 @@ public final class Context {
     }
 
     public void send(MemberSet recipients, Message message) {
-        MemberSet remote = recipients.intersect(otherVoters);
+        MemberSet remote = recipients.intersect(otherVoters.union(guests));
         if (!remote.isEmpty()) {
             outlet.accept(remote, message);
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.safety;
 
+import org.balvane.auditlog.format.Limits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,7 @@ public final class EquivocationDetector {
     void addRelayedHeader(int sender, SignedHeader signed) {
         BlockHeader header = signed.header();
         if (!header.origin().equals(context.getOrigin())
-                || !context.getCommittee().hasSlot(header.leader())) {
+                || !(context.getCommittee().hasSlot(header.leader()) || (header.epoch() > context.getEpoch() && header.leader() < Limits.MAX_MEMBER_COUNT))) {
             return;
         }
         if (header.epoch() > context.getEpoch()) {

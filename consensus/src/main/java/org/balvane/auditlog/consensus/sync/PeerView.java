@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import java.util.function.Predicate;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -27,7 +28,7 @@ final class PeerView implements RequestScheduler.Network {
 
     @Override
     public MemberSet getUsablePeers() {
-        return peers.getUsable();
+        return peers.getUsable().union(peers.selectGuests(_ -> true));
     }
 
     @Override
@@ -60,7 +61,8 @@ final class PeerView implements RequestScheduler.Network {
 
     /** Returns the peers that claim to have committed a block above {@code height}. */
     MemberSet selectAhead(long height) {
-        return peers.select(peer -> peer.committedHeight > height);
+        Predicate<Peers.Peer> isAhead = peer -> peer.committedHeight > height;
+ return peers.select(isAhead).union(peers.selectGuests(isAhead));
     }
 
     /** Returns the greatest height from {@code lowHeight} to {@code highHeight} that an honest peer has reached, or the lowest. */
@@ -76,6 +78,6 @@ final class PeerView implements RequestScheduler.Network {
 
     /** Returns whether {@code members} must include an honest one. */
     boolean includesHonestMember(MemberSet members) {
-        return members.size() > context.getCommittee().getFaultLimit();
+        return members.subtract(context.getGuests()).size() > context.getCommittee().getFaultLimit();
     }
 }
