@@ -410,7 +410,8 @@ public final class Uplink {
         if (now - heartbeatMillis >= intervalMillis) {
             heartbeatMillis = now;
             long workMillis = context.getWorkMillis();
-            for (int member : context.getOtherVoters().union(context.getGuests())) { transmit(
+            for (int member : context.getOtherVoters().union(context.getGuests())) {
+                transmit(
                         MemberSet.of(member),
                         estimator.createHeartbeat(
                                 member,

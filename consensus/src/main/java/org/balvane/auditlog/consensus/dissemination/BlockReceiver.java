@@ -79,7 +79,8 @@ public final class BlockReceiver implements BlockTree.Observer {
 
     public void onChunk(int sender, Chunk chunk) {
         HeaderRegistry.Registration registration = registerProposal(sender, chunk.header());
-        if (registration == null) {
+        // The chunk count and indexes of another epoch are those of its voters.
+        if (registration == null || chunk.header().header().epoch() != context.getEpoch()) {
             return;
         }
         BlockHeader header = chunk.header().header();

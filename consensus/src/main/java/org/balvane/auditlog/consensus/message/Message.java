@@ -117,8 +117,20 @@ public sealed interface Message extends Encodable
     /** Returns whether a peer that is no voter may send it: it then counts toward no quorum, and its content is verified. */
     default boolean isAcceptedFromGuest() {
         return switch (this) {
-            case Heartbeat _, Status _, RecordOffer _, EvidenceRequest _, RecoveryRequest _, HeaderRequest _, HeaderReply _,
-                    RangeRequest _, RangeMessage _, PayloadRequest _, PayloadReply _, HistoryMissing _, SnapshotRequest _, SnapshotReply _ -> true;
+            case Heartbeat _,
+                    Status _,
+                    RecordOffer _,
+                    EvidenceRequest _,
+                    RecoveryRequest _,
+                    HeaderRequest _,
+                    HeaderReply _,
+                    RangeRequest _,
+                    RangeMessage _,
+                    PayloadRequest _,
+                    PayloadReply _,
+                    HistoryMissing _,
+                    SnapshotRequest _,
+                    SnapshotReply _ -> true;
             default -> false;
         };
     }

@@ -98,7 +98,9 @@ public final class Peers implements PeerClaims {
     }
 
     public MemberSet selectGuests(Predicate<Peer> predicate) {
-        return context.getGuests().filter(member -> progress.isReachable(member) && !context.isMuted(member) && predicate.test(peers.get(member)));
+        return context.getGuests()
+                .filter(member ->
+                        progress.isReachable(member) && !context.isMuted(member) && predicate.test(peers.get(member)));
     }
 
     /** Returns the reachable voters that are not muted. */

@@ -91,7 +91,8 @@ public final class FreshnessCheck {
         }
         for (Map.Entry<Long, Round> entry : List.copyOf(roundsByNonce.entrySet())) {
             Round round = entry.getValue();
-            if (context.isRecovered() && context.isVoter()) { round.locks.computeIfAbsent(context.self, _ -> getOwnLock());
+            if (context.isRecovered() && context.isVoter()) {
+                round.locks.computeIfAbsent(context.self, _ -> getOwnLock());
             }
             boolean confirmed = context.isRecovered()
                     && round.locks.values().stream()

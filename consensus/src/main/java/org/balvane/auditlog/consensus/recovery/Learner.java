@@ -42,7 +42,12 @@ public final class Learner {
         checkedMillis = context.getTimeMillis();
         Signer signer = context.findSigner(pending.configuration());
         if (signer != null) {
-            Readiness readiness = Readiness.sign(context.getOrigin(), context.self, pending.configuration().epoch(), root.getHeader().summary().window(), signer);
+            Readiness readiness = Readiness.sign(
+                    context.getOrigin(),
+                    context.self,
+                    pending.configuration().epoch(),
+                    root.getHeader().summary().window(),
+                    signer);
             if (root.isAdmissible(readiness)) {
                 context.broadcast(new RecordOffer(readiness));
             }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.recovery;
 
-import org.balvane.auditlog.ledger.LedgerState;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.StoredState;
@@ -26,6 +25,7 @@ import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.ledger.LedgerState;
 
 /**
  * Every start is a recovery, because a node cannot tell whether its disk is old. It learns the term, lock and
@@ -190,7 +190,8 @@ public final class Recovery {
         if (quorumMillis <= now
                 && (answered.equals(context.getOtherVoters())
                         || now - quorumMillis >= timeouts.getRetransmissionMillis())
-                && isCaughtUp() && !mayHaveVotedInLaterEpoch()) {
+                && isCaughtUp()
+                && !mayHaveVotedInLaterEpoch()) {
             votes.trustBlankDisk();
             votes.allowWrites();
             if (votes.isSynced()) {
@@ -239,7 +240,11 @@ public final class Recovery {
     private boolean mayHaveVotedInLaterEpoch() {
         PrepareCertificate lock = votes.get().lock();
         LedgerState locked = votes.isIntact() || lock == null ? null : tree.findState(BlockKey.of(lock.block()));
-        return locked != null && !locked.getConfigurations().getNewest().getVoters().equals(context.getCommittee().getVoters());
+        return locked != null
+                && !locked.getConfigurations()
+                        .getNewest()
+                        .getVoters()
+                        .equals(context.getCommittee().getVoters());
     }
 
     private void adopt(int sender, RecoveryReply reply) throws VerificationException {

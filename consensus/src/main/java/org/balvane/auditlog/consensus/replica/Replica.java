@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.replica;
 
-import org.balvane.auditlog.consensus.recovery.Learner;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -85,6 +84,7 @@ import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.progress.StageMeter;
 import org.balvane.auditlog.consensus.progress.VoteDelayMeter;
 import org.balvane.auditlog.consensus.read.FreshnessCheck;
+import org.balvane.auditlog.consensus.recovery.Learner;
 import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
@@ -469,7 +469,9 @@ public final class Replica {
 
     /** Offers evidence, a configuration or an anchor. A record that the log cannot take is ignored. */
     public void submitRecord(ControlRecord submitted) {
-        ControlRecord record = submitted instanceof SignedConfiguration successor ? tree.getRoot().createSuccessorRecord(successor) : submitted;
+        ControlRecord record = submitted instanceof SignedConfiguration successor
+                ? tree.getRoot().createSuccessorRecord(successor)
+                : submitted;
         if (acceptRecord(context.self, record)) {
             if (submitted instanceof SignedConfiguration || !context.isVoter()) {
                 context.broadcast(new RecordOffer(record));
@@ -562,7 +564,9 @@ public final class Replica {
     }
 
     private boolean isAvailable() {
-        return context.isRecovered() && context.isVoter() && !lagging.isSet()
+        return context.isRecovered()
+                && context.isVoter()
+                && !lagging.isSet()
                 && progress.getReachable().size() + 1 >= context.getQuorum();
     }
 

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.runtime;
 
-import org.balvane.auditlog.format.Configuration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -15,6 +14,7 @@ import org.balvane.auditlog.consensus.ReplicaStore;
 import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.safety;
 
-import org.balvane.auditlog.format.Limits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.HeaderIndex;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.SignedHeader;
@@ -95,7 +95,8 @@ public final class EquivocationDetector {
     void addRelayedHeader(int sender, SignedHeader signed) {
         BlockHeader header = signed.header();
         if (!header.origin().equals(context.getOrigin())
-                || !(context.getCommittee().hasSlot(header.leader()) || (header.epoch() > context.getEpoch() && header.leader() < Limits.MAX_MEMBER_COUNT))) {
+                || !(context.getCommittee().hasSlot(header.leader())
+                        || (header.epoch() > context.getEpoch() && header.leader() < Limits.MAX_MEMBER_COUNT))) {
             return;
         }
         if (header.epoch() > context.getEpoch()) {

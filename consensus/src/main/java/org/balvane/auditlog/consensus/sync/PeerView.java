@@ -62,7 +62,7 @@ final class PeerView implements RequestScheduler.Network {
     /** Returns the peers that claim to have committed a block above {@code height}. */
     MemberSet selectAhead(long height) {
         Predicate<Peers.Peer> isAhead = peer -> peer.committedHeight > height;
- return peers.select(isAhead).union(peers.selectGuests(isAhead));
+        return peers.select(isAhead).union(peers.selectGuests(isAhead));
     }
 
     /** Returns the greatest height from {@code lowHeight} to {@code highHeight} that an honest peer has reached, or the lowest. */
@@ -78,6 +78,7 @@ final class PeerView implements RequestScheduler.Network {
 
     /** Returns whether {@code members} must include an honest one. */
     boolean includesHonestMember(MemberSet members) {
-        return members.subtract(context.getGuests()).size() > context.getCommittee().getFaultLimit();
+        return members.subtract(context.getGuests()).size()
+                > context.getCommittee().getFaultLimit();
     }
 }

@@ -155,7 +155,8 @@ public final class CrossShardRelay {
             recipient.accept(chain.getSuccessors().get(header.epoch()));
         }
         for (Evidence evidence : host.getEvidence()) {
-            if (chain.getNewest().isVoter(evidence.getAccused()) && !header.summary().banned().contains(evidence.getAccused())) {
+            if (chain.getNewest().isVoter(evidence.getAccused())
+                    && !header.summary().banned().contains(evidence.getAccused())) {
                 recipient.accept(evidence);
             }
         }

@@ -57,13 +57,13 @@ final class Liar {
     private Status status = new Status(0, 0, 0, false, 0, 0);
     private @Nullable BlockHeader newestHeader;
 
-    Liar(ReplicaConfig config, ReplicaHost host, Signer adminKey, RandomGenerator random) {
+    Liar(ReplicaConfig config, int memberCount, ReplicaHost host, Signer adminKey, RandomGenerator random) {
         this.config = config;
         this.host = host;
         this.adminKey = adminKey;
         this.random = random;
         self = config.member();
-        memberCount = config.genesis().getNewest().getSlotCount();
+        this.memberCount = memberCount;
         origin = config.genesis().getOrigin(config.shard());
         others = MemberSet.ofAll(memberCount).without(self);
         honestMembers = others;

@@ -22,15 +22,16 @@ public final class LyingHost extends ForwardingHost {
     private Behavior.Outlet outlet;
 
     /** {@code adminKey} is the member's own; with it the liar certifies a producer. */
-    public LyingHost(ReplicaConfig config, ReplicaHost host, Signer adminKey, RandomGenerator random) {
+    public LyingHost(ReplicaConfig config, int memberCount, ReplicaHost host, Signer adminKey, RandomGenerator random) {
         super(host);
-        liar = new Liar(config, host, adminKey, random);
+        liar = new Liar(config, memberCount, host, adminKey, random);
         outlet = liar::send;
         host.schedule(TICK_MILLIS, this::tick);
     }
 
     static LyingHost createForRealProcess(ReplicaConfig config, ReplicaHost host, Signer adminKey) {
-        LyingHost lyingHost = new LyingHost(config, host, adminKey, new SplittableRandom());
+        LyingHost lyingHost = new LyingHost(
+                config, config.genesis().getNewest().getSlotCount(), host, adminKey, new SplittableRandom());
         lyingHost.liar.isRealProcess = true;
         return lyingHost;
     }

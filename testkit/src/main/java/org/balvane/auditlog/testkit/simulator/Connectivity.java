@@ -1,20 +1,40 @@
 package org.balvane.auditlog.testkit.simulator;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.MemberSet;
 
 /**
  * Which processes of a shard can work together.
  *
- * @param core honest, responsive members with intact disks and no clone, among which no link is cut; found greedily
- * @param minority the endpoints that no path of links, in either direction, joins to a quorum of members
+ * @param core honest, responsive voters with intact disks and no clone, among which no link is cut; found greedily
+ * @param minority the endpoints that no path of links, in either direction, joins to a quorum of any epoch that they can reach
  */
 public record Connectivity(MemberSet core, MemberSet minority) {
     static Connectivity compute(SimulatedShard shard) {
         List<SimulatedNode> nodes = shard.getNodes();
-        return new Connectivity(findCore(shard, nodes), findMinority(shard, nodes));
+        MemberSet connected = findCore(shard, nodes);
+        // Until one of them has the last checkpoint of its epoch, the connected nodes need that epoch's quorum too.
+        int reachedEpoch = Arrays.stream(connected.toArray())
+                .map(member -> getEpoch(shard.getNode(member)))
+                .max()
+                .orElse(0);
+        boolean canReachEpoch = IntStream.range(reachedEpoch, shard.getEpoch())
+                .allMatch(epoch -> shard.getVoters(epoch).equals(shard.getVoters())
+                        || isQuorum(connected, shard.getVoters(epoch)));
+        return new Connectivity(
+                canReachEpoch ? connected.intersect(shard.getVoters()) : MemberSet.EMPTY, findMinority(shard, nodes));
+    }
+
+    private static int getEpoch(SimulatedNode node) {
+        return node.getReplica().getCheckpointedState().getConfigurations().getEpoch();
+    }
+
+    private static boolean isQuorum(MemberSet members, MemberSet voters) {
+        return members.intersect(voters).size() >= Settings.computeQuorum(voters);
     }
 
     private static MemberSet findCore(SimulatedShard shard, List<SimulatedNode> nodes) {
@@ -75,7 +95,15 @@ public record Connectivity(MemberSet core, MemberSet minority) {
                 }
             }
             visited = visited.union(endpoints);
-            if (members.size() < shard.getSettings().getQuorum()) {
+            MemberSet component = members;
+            int lowestEpoch = Arrays.stream(endpoints.toArray())
+                    .map(endpoint -> getEpoch(shard.getNode(endpoint)))
+                    .min()
+                    .orElseThrow();
+            if (IntStream.rangeClosed(
+                            lowestEpoch,
+                            shard.getSimulation().getConsortium().getNewest().getEpoch())
+                    .noneMatch(epoch -> isQuorum(component, shard.getVoters(epoch)))) {
                 minority = minority.union(endpoints);
             }
         }

@@ -113,11 +113,11 @@ final class FaultInjector {
     /** Restores every link and process, except that it removes all but q members from the shard. */
     void leaveBareQuorum() {
         shard.heal();
-        int removedCount = settings.memberCount - settings.getQuorum();
-        MemberSet removed = settings.liars;
+        int removedCount = shard.getVoters().size() - shard.getQuorum();
+        MemberSet removed = settings.liars.intersect(shard.getVoters());
         MemberSet preferred =
                 random.nextBoolean() ? shard.getNextCandidates(removedCount).with(shard.getLeader()) : MemberSet.EMPTY;
-        for (MemberSet pool : List.of(preferred, MemberSet.ofAll(settings.memberCount))) {
+        for (MemberSet pool : List.of(preferred, shard.getVoters())) {
             removed = removed.union(
                     RandomChoices.chooseMembers(random, pool.subtract(removed), removedCount - removed.size()));
         }
@@ -270,8 +270,10 @@ final class FaultInjector {
     /** A rolled-back member counts as faulty until a term that began after its recovery is checkpointed. */
     private void releaseRecoveredMembers() {
         recoveryTerms.values().removeIf(term -> shard.getNewestHeader().term() > term);
-        List<SimulatedNode> nodes = shard.getNodes();
-        if (nodes.size() == settings.memberCount
+        List<SimulatedNode> nodes = shard.getNodes().stream()
+                .filter(node -> shard.getVoters().contains(node.getMember()))
+                .toList();
+        if (nodes.size() == shard.getVoters().size()
                 && nodes.stream()
                         .allMatch(node -> node.getEndpoint() == node.getMember()
                                 && node.getDisk().isIntact()
@@ -280,7 +282,8 @@ final class FaultInjector {
                     .mapToLong(node -> node.getReplica().getStatus().term())
                     .max()
                     .orElseThrow();
-            recoveryTerms.replaceAll((member, term) -> Math.min(term, highestTerm));
+            recoveryTerms.replaceAll(
+                    (member, term) -> shard.getVoters().contains(member) ? Math.min(term, highestTerm) : term);
         }
     }
 
@@ -333,7 +336,7 @@ final class FaultInjector {
     }
 
     private void rotateKeys() {
-        if (shard.getSimulation().getConsortium().getNewest().getEpoch() < Consortium.MAX_EPOCH) {
+        if (shard.getSimulation().getConsortium().canRotateKeys()) {
             shard.getSimulation().rotateKeys(chooseGroup());
         }
     }

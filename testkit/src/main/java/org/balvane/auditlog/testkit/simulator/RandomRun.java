@@ -64,13 +64,30 @@ public final class RandomRun {
         return settings;
     }
 
+    /** Like {@link #drawSettings}, for a run in which members join and leave. */
+    public static Settings drawChangingSettings(long seed, int memberCount, int shardCount) {
+        RandomGenerator random = new SplittableRandom(~seed);
+        Settings settings = drawSettings(
+                seed, memberCount == 0 ? RandomChoices.choose(random, List.of(5, 7, 7, 10)) : memberCount, shardCount);
+        settings.genesisMemberCount = settings.memberCount < 10 ? 4 : random.nextInt(4, settings.memberCount);
+        settings.liars = RandomChoices.chooseMembers(
+                random,
+                MemberSet.ofAll(settings.genesisMemberCount),
+                Math.min(settings.liars.size(), settings.getFaultLimit()));
+        settings.upgradeFrom(LedgerVersion.NEWEST);
+        return settings;
+    }
+
     /** Runs to the end and returns the simulation, or throws a {@link Violation}. */
     public static Simulation run(Settings settings) {
         Simulation simulation = new Simulation(settings);
         RandomGenerator random = simulation.getRandom();
         List<FaultInjector> injectors =
                 simulation.getShards().stream().map(FaultInjector::new).toList();
-        simulation.runFor(random.nextInt(2000, random.nextInt(20) == 0 ? 40_000 : 8000));
+        VoterChanger changer = new VoterChanger(simulation);
+        boolean changesVoters = settings.genesisMemberCount < settings.memberCount;
+        simulation.runFor(random.nextInt(2000, changesVoters || random.nextInt(20) == 0 ? 40_000 : 8000));
+        changer.stop();
         injectors.forEach(FaultInjector::stop);
         if (random.nextInt(3) == 0) {
             injectors.forEach(FaultInjector::leaveBareQuorum);

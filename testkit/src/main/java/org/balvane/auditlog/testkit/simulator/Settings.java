@@ -19,6 +19,9 @@ public final class Settings {
     public final int memberCount;
     public int shardCount = 1;
 
+    /** The members with higher numbers run from the start, on empty disks, and vote only after {@link Simulation#changeVoters}. */
+    public int genesisMemberCount;
+
     /** It is part of genesis, so it also decides the leader ring and the lotteries. */
     public int initialLedgerVersion = LedgerVersion.NEWEST;
 
@@ -75,6 +78,7 @@ public final class Settings {
         this.seed = seed;
         this.memberCount = FormatException.checkRange(
                 "memberCount", memberCount, Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
+        this.genesisMemberCount = memberCount;
     }
 
     /** Starts at {@code ledgerVersion}, with every member's consent to the newest. */
@@ -84,13 +88,18 @@ public final class Settings {
     }
 
     /** Returns q, computed independently of the code under test. */
-    public int getQuorum() {
-        return 2 * memberCount / 3 + 1;
+    public static int computeQuorum(MemberSet voters) {
+        return 2 * voters.size() / 3 + 1;
     }
 
-    /** Returns f. */
+    /** Returns q of genesis. */
+    public int getQuorum() {
+        return computeQuorum(MemberSet.ofAll(genesisMemberCount));
+    }
+
+    /** Returns f of genesis. */
     public int getFaultLimit() {
-        return (memberCount - 1) / 3;
+        return (genesisMemberCount - 1) / 3;
     }
 
     @Override

@@ -32,6 +32,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--shards", description = "Shards; 0 draws it from the seed.")
     private int shardCount;
 
+    @Option(names = "--changing-members", description = "Members join and leave; --members then counts all that can.")
+    private boolean changesMembers;
+
     @Option(names = "--threads", description = "Seeds that run at once.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -78,7 +81,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void runSeed(long seed) {
         try {
-            Settings settings = RandomRun.drawSettings(seed, memberCount, shardCount);
+            Settings settings = changesMembers
+                    ? RandomRun.drawChangingSettings(seed, memberCount, shardCount)
+                    : RandomRun.drawSettings(seed, memberCount, shardCount);
             seedCountsByMemberCount.merge(settings.memberCount, 1L, Long::sum);
             if (traceLevel.length > 0) {
                 System.out.println(settings);
@@ -91,7 +96,7 @@ public final class SimulateCommand implements Callable<Integer> {
         } catch (RuntimeException | Error e) {
             failureCount.incrementAndGet();
             System.out.printf(
-                    "FAILED seed %d: %s%n  replay: bin/testkit simulate --seed %d --members %d --shards %d --trace%n",
+                    "FAILED seed %d: %s%n  replay: bin/testkit simulate --seed %d --members %d --shards %d%s --trace%n",
                     seed,
                     e instanceof Violation
                             ? e.getMessage()
@@ -99,7 +104,8 @@ public final class SimulateCommand implements Callable<Integer> {
                                     + Arrays.stream(e.getStackTrace()).limit(4).toList(),
                     seed,
                     memberCount,
-                    shardCount);
+                    shardCount,
+                    changesMembers ? " --changing-members" : "");
             if (traceLevel.length > 0) {
                 e.printStackTrace(System.out);
             }

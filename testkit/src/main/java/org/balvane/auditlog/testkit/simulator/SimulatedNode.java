@@ -89,7 +89,12 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
                 () -> settings.upgradeConsents.apply(member));
         lyingHost = isHonest()
                 ? null
-                : new LyingHost(config, this, simulation.getConsortium().getAdminKey(member), random);
+                : new LyingHost(
+                        config,
+                        settings.memberCount,
+                        this,
+                        simulation.getConsortium().getAdminKey(member),
+                        random);
         replica = new Replica(
                 config, lyingHost == null ? this : lyingHost, store, new Listener(), disk.open(random.nextInt(6)));
     }
@@ -196,7 +201,7 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
 
     @Override
     public void deliver(int sender, Message message) {
-        if (lyingHost == null || lyingHost.shouldDeliver(sender, message)) {
+        if (isTrusted(sender) && (lyingHost == null || lyingHost.shouldDeliver(sender, message))) {
             replica.onMessage(sender, message);
         }
     }
@@ -288,6 +293,14 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
         }
         PathMonitor path = mesh.getPath(node.getMesh());
         return new PacketCounts(path.getReportedPacketCount(), path.getLostPacketCount());
+    }
+
+    /** Like the transport of a node whose configurations.json is current. */
+    private boolean isTrusted(int sender) {
+        LedgerState state = replica.getCheckpointedState();
+        return state.getConfigurations().getNewest().isVoter(sender)
+                || state.getLearners().contains(sender)
+                || shard.getVoters().contains(sender);
     }
 
     private void runOrDefer(Runnable action) {

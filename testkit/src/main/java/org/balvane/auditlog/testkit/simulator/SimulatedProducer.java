@@ -173,7 +173,7 @@ public final class SimulatedProducer {
     /** Prefers the home node. Avoids nodes outside the core, so that a slow failover is not taken for a slow shard. */
     private @Nullable SimulatedNode chooseNode() {
         MemberSet core = shard.getConnectivity().core();
-        if (core.size() < settings.getQuorum()) {
+        if (core.size() < shard.getQuorum()) {
             return shard.findNode(random.nextBoolean() ? id.member() : random.nextInt(settings.memberCount));
         }
         return shard.getNode(core.contains(id.member()) ? id.member() : core.toArray()[random.nextInt(core.size())]);

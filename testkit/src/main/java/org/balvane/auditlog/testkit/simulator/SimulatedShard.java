@@ -14,6 +14,7 @@ import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.ledger.LeaderRing;
@@ -40,6 +41,8 @@ public final class SimulatedShard {
     private Set<Lie> lies = Set.of();
     private MemberSet membersWithReplacedDisk = MemberSet.EMPTY;
     private BlockHeader newestHeader;
+    private int epoch;
+    private MemberSet voters;
     private MemberSet reportedMembers = MemberSet.EMPTY;
     private long lastChangeMillis;
     private @Nullable Connectivity connectivity;
@@ -51,7 +54,10 @@ public final class SimulatedShard {
         network = new SimulatedNetwork(this, settings, simulation.getLoop(), simulation.getRandom());
         nodes = new SimulatedNode[2 * settings.memberCount];
         disks = new DiskImage[nodes.length];
-        Arrays.setAll(disks, endpoint -> new DiskImage(settings, true));
+        Arrays.setAll(
+                disks,
+                endpoint -> new DiskImage(settings, endpoint % settings.memberCount < settings.genesisMemberCount));
+        voters = MemberSet.ofAll(settings.genesisMemberCount);
         newestHeader = LedgerState.createGenesis(simulation.getConsortium().getGenesis(), index)
                 .getHeader();
         workload = new Workload(this);
@@ -96,6 +102,24 @@ public final class SimulatedShard {
         return newestHeader;
     }
 
+    /** Returns the epoch after {@link #getNewestHeader}. */
+    public int getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the voters of {@link #getEpoch}. */
+    public MemberSet getVoters() {
+        return voters;
+    }
+
+    public MemberSet getVoters(int anyEpoch) {
+        return simulation.getConsortium().getVoters(anyEpoch);
+    }
+
+    public int getQuorum() {
+        return Settings.computeQuorum(voters);
+    }
+
     /** Returns the leader of the newest checkpointed block. */
     public int getLeader() {
         return newestHeader.leader();
@@ -103,7 +127,7 @@ public final class SimulatedShard {
 
     /** Returns the candidates of the next {@code count} terms. */
     public MemberSet getNextCandidates(int count) {
-        LeaderRing ring = new LeaderRing(newestHeader.origin(), MemberSet.ofAll(settings.memberCount));
+        LeaderRing ring = new LeaderRing(newestHeader.origin(), voters);
         return MemberSet.of(IntStream.rangeClosed(1, count)
                 .map(offset -> ring.getCandidate(newestHeader, newestHeader.term() + offset))
                 .toArray());
@@ -139,8 +163,12 @@ public final class SimulatedShard {
         return Arrays.stream(nodes).filter(Objects::nonNull).toList();
     }
 
+    /** Returns the processes of the honest voters of the newest signed configuration. */
     public List<SimulatedNode> getHonestNodes() {
-        return getNodes().stream().filter(SimulatedNode::isHonest).toList();
+        Configuration newest = simulation.getConsortium().getNewest().getNewest();
+        return getNodes().stream()
+                .filter(node -> node.isHonest() && newest.isVoter(node.getMember()))
+                .toList();
     }
 
     public DiskImage getDisk(int endpoint) {
@@ -293,6 +321,11 @@ public final class SimulatedShard {
         if (header.height() > newestHeader.height()) {
             newestHeader = header;
             reportedMembers = state.getReportedMembers();
+            epoch = state.getConfigurations().getEpoch();
+            if (!voters.equals(getVoters(epoch))) {
+                voters = getVoters(epoch);
+                recordChange("the voters of epoch " + epoch + " are " + voters);
+            }
             if (settings.trace != null) {
                 trace("%s is first to checkpoint height %d: epoch %d, term %d, leader %d, tree size %d, handover %s"
                         .formatted(

@@ -34,7 +34,12 @@ public final class Simulation {
     public Simulation(Settings settings) {
         this.settings = settings;
         random = new SplittableRandom(settings.seed);
-        consortium = new Consortium(settings.memberCount, settings.shardCount, settings.initialLedgerVersion, random);
+        consortium = new Consortium(
+                settings.memberCount,
+                settings.genesisMemberCount,
+                settings.shardCount,
+                settings.initialLedgerVersion,
+                random);
         resources = settings.resources == null
                 ? null
                 : new ResourceModel(settings.resources, settings.memberCount, loop, random);
@@ -89,6 +94,13 @@ public final class Simulation {
     public void rotateKeys(MemberSet members) {
         consortium.rotateKeys(members);
         shards.forEach(shard -> shard.recordChange("rotate the keys of " + members));
+        submitConfigurations();
+    }
+
+    /** Like {@link #rotateKeys}, for a configuration with {@code voters}. */
+    public void changeVoters(MemberSet voters) {
+        consortium.changeVoters(voters);
+        shards.forEach(shard -> shard.recordChange("change the voters to " + voters));
         submitConfigurations();
     }
 

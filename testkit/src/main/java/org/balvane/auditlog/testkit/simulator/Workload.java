@@ -19,9 +19,10 @@ public final class Workload {
         this.shard = shard;
         random = shard.getSimulation().getRandom();
         Settings settings = shard.getSettings();
-        int firstMember = random.nextInt(settings.memberCount);
+        int firstMember = random.nextInt(settings.genesisMemberCount);
         for (int i = 0; i < settings.producerCount; i++) {
-            int member = (firstMember + i * settings.memberCount / settings.producerCount) % settings.memberCount;
+            int member = (firstMember + i * settings.genesisMemberCount / settings.producerCount)
+                    % settings.genesisMemberCount;
             addProducer(member, settings.bundleIntervalMillis);
         }
         shard.getSimulation().getLoop().repeat(settings.readIntervalMillis, () -> {

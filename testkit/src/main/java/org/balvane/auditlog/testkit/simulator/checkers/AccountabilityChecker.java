@@ -10,6 +10,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -100,11 +101,13 @@ final class AccountabilityChecker extends Checker {
             if (header.height() > checkedHeight) {
                 require(
                         !banned.contains(header.leader())
-                                && banned.subtract(header.summary().banned()).isEmpty(),
+                                && banned.intersect(getVotersAfter(header))
+                                        .subtract(header.summary().banned())
+                                        .isEmpty(),
                         () -> "height " + header.height() + " has leader " + header.leader() + " and bans "
                                 + header.summary().banned() + " after the ban of " + banned);
                 checkedHeight = header.height();
-                banned = header.summary().banned();
+                banned = banned.union(header.summary().banned());
             }
         }
     }
@@ -115,12 +118,18 @@ final class AccountabilityChecker extends Checker {
             MemberSet missing = expectedBans
                     .union(banned)
                     .union(findWitnessedEquivocators())
+                    .intersect(other.getVoters())
                     .subtract(other.getNewestHeader().summary().banned());
             expect(
                     unmet,
                     missing.isEmpty(),
                     () -> "members " + missing + " equivocated and are not banned in shard " + other.getIndex());
         }
+    }
+
+    /** A header lists only the bans of these members. */
+    private MemberSet getVotersAfter(BlockHeader header) {
+        return shard.getVoters(header.epoch() + (header.handover() == Handover.CONFIGURATION ? 1 : 0));
     }
 
     /** A committed header that every node has pruned cannot be compared, so this applies only to complete logs. */

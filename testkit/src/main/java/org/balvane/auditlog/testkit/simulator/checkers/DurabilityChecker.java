@@ -10,8 +10,10 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.simulator.Property;
+import org.balvane.auditlog.testkit.simulator.Settings;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedProducer;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
@@ -107,14 +109,16 @@ final class DurabilityChecker extends Checker {
 
     /** A quorum stored the block before its first checkpoint. Only a liar or a replaced disk may lose it. */
     private void requireHonestCopies(BlockHeader header) {
-        long memberCount = IntStream.range(0, settings.memberCount)
+        MemberSet voters = shard.getVoters(header.epoch());
+        int quorum = Settings.computeQuorum(voters);
+        long memberCount = IntStream.of(voters.toArray())
                 .filter(member -> settings.liars.contains(member)
                         || shard.hasReplacedDisk(member)
                         || shard.getDisk(member).holdsBlock(header))
                 .count();
         require(
-                memberCount >= settings.getQuorum(),
+                memberCount >= quorum,
                 () -> "the receipted block at height " + header.height() + " has " + memberCount
-                        + " honest holders, liars and replaced disks; expected at least " + settings.getQuorum());
+                        + " honest holders, liars and replaced disks; expected at least " + quorum);
     }
 }

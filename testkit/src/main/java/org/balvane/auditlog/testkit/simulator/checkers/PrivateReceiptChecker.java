@@ -14,6 +14,7 @@ import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.simulator.Property;
+import org.balvane.auditlog.testkit.simulator.Settings;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 
@@ -55,10 +56,13 @@ final class PrivateReceiptChecker extends Checker {
     }
 
     private void addSigner(Checkpoint checkpoint, int member) {
-        MemberSet signers =
-                signersByCheckpoint.getOrDefault(checkpoint, settings.liars).with(member);
+        MemberSet voters = shard.getVoters(checkpoint.epoch());
+        require(voters.contains(member), () -> "member " + member + " is no voter, and signs " + checkpoint);
+        MemberSet signers = signersByCheckpoint
+                .getOrDefault(checkpoint, settings.liars.intersect(voters))
+                .with(member);
         signersByCheckpoint.put(checkpoint, signers);
-        if (signers.size() == settings.getQuorum()) {
+        if (signers.size() == Settings.computeQuorum(voters)) {
             checkUnique(checkpoint);
             if (checkpoint.height() > heightsByMillis.lastEntry().getValue()) {
                 heightsByMillis.put(shard.getTimeMillis(), checkpoint.height());

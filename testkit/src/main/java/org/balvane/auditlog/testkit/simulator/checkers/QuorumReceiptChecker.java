@@ -5,7 +5,9 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.simulator.Property;
+import org.balvane.auditlog.testkit.simulator.Settings;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedProducer;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
@@ -30,13 +32,15 @@ final class QuorumReceiptChecker extends Checker {
         List<Member> members =
                 chain.getConfiguration(certified.header().epoch()).members();
         Bytes message = certified.header().toCheckpoint().getSignedMessage();
+        MemberSet voters = shard.getVoters(certified.header().epoch());
+        int quorum = Settings.computeQuorum(voters);
         long validCount = certified.signatures().toMap().entrySet().stream()
-                .filter(entry ->
-                        chain.getVerifier().verify(members.get(entry.getKey()).signingKey(), message, entry.getValue()))
+                .filter(entry -> voters.contains(entry.getKey())
+                        && chain.getVerifier()
+                                .verify(members.get(entry.getKey()).signingKey(), message, entry.getValue()))
                 .count();
         require(
-                validCount >= settings.getQuorum(),
-                () -> node + " issues a receipt with " + validCount + " valid signatures; expected "
-                        + settings.getQuorum());
+                validCount >= quorum,
+                () -> node + " issues a receipt with " + validCount + " valid signatures; expected " + quorum);
     }
 }

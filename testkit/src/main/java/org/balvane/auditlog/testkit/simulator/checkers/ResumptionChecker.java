@@ -47,7 +47,7 @@ final class ResumptionChecker extends Checker {
         if (stallMillis > LIMIT_MILLIS) {
             MemberSet core = shard.getConnectivity().core();
             require(
-                    core.size() < settings.getQuorum() || !shard.getNetwork().isTimely(),
+                    core.size() < shard.getQuorum() || !shard.getNetwork().isTimely(),
                     () -> "members " + core + " are connected and gave no receipt for " + recipient + " in "
                             + stallMillis + " ms");
         }

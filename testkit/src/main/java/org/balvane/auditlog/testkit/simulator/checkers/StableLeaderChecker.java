@@ -117,16 +117,16 @@ final class StableLeaderChecker extends Checker {
 
     /** A suspicion stays valid for ever, so the unhealthy members may complete a set that an earlier stall began. */
     private boolean canEndByEarlierSuspicions(Term term) {
-        MemberSet unhealthy = MemberSet.ofAll(settings.memberCount).subtract(healthyMembers);
+        MemberSet unhealthy = shard.getVoters().subtract(healthyMembers);
         return suspectedTerm.compareTo(term) > 0
                 || (suspectedTerm.equals(term)
                         && earlySuspectersByWindow.values().stream()
                                 .anyMatch(suspecters ->
-                                        suspecters.union(unhealthy).size() >= settings.getQuorum()));
+                                        suspecters.union(unhealthy).size() >= shard.getQuorum()));
     }
 
     private boolean isLeaderHealthy() {
-        return healthyMembers.size() >= settings.getQuorum()
+        return healthyMembers.size() >= shard.getQuorum()
                 && healthyMembers.contains(newest.leader())
                 && (newest.height() == 0
                         || shard.getNode(newest.leader()).getBootId()
