@@ -1,0 +1,126 @@
+package org.balvane.auditlog.custody.index;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.balvane.auditlog.custody.BackgroundLoops;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.index.PostingProof;
+import org.balvane.auditlog.format.index.PostingQuery;
+import org.balvane.auditlog.format.index.RunHeader;
+import org.balvane.auditlog.format.index.RunId;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.LogHistory;
+
+/**
+ * A node's index of routing keys, in runs that are merged in levels. It works beside the replica, never in it. Thread-safe. Its
+ * queries block on the disk, and throw {@link HistoryUnavailableException} for a run that it lacks.
+ */
+public final class LookupIndex implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** The merges above this level take seconds or more, so they have their own thread. */
+    private static final int MAX_SHORT_MERGE_LEVEL = 2;
+
+    private static final int LONG_MERGE_POLL_FACTOR = 5;
+
+    /** An answer ends with the item that reaches this length. */
+    private static final int TARGET_ANSWER_BYTES = 512 << 10;
+
+    private final RunStore store;
+    private final LogIndexer indexer;
+    private final RunMerger shortMerger;
+    private final RunMerger longMerger;
+    private final LongSupplier expiredSize;
+    private final BackgroundLoops loops = new BackgroundLoops();
+
+    /** {@code expiredSize} supplies the index below which entries need no run. */
+    public LookupIndex(Path dataDirectory, LogHistory history, LongSupplier expiredSize, LongSupplier nanoClock)
+            throws IOException {
+        this.expiredSize = expiredSize;
+        store = new RunStore(dataDirectory.resolve("lookup"), nanoClock);
+        store.loadRuns(history.getTreeSize());
+        indexer = new LogIndexer(history, store, nanoClock);
+        shortMerger = new RunMerger(store);
+        longMerger = new RunMerger(store);
+    }
+
+    /** Keeps the index up to date until it is closed, which must happen before the log is closed. */
+    public void start() {
+        loops.start("indexer", () -> {
+            if (!runShortStep()) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+        });
+        loops.start("index-merger", () -> {
+            if (!runLongStep()) {
+                Thread.sleep(POLL_INTERVAL.multipliedBy(LONG_MERGE_POLL_FACTOR));
+            }
+        });
+    }
+
+    /** Returns the first of up to {@code maxCount} disjoint runs that overlap the indexes from {@code firstIndex} to before {@code endIndex}. */
+    public List<RunHeader> listRuns(long firstIndex, long endIndex, int maxCount) {
+        return collectAnswers(
+                store.listOffered().stream()
+                        .filter(file -> file.id().getEndIndex() > firstIndex && file.id().firstIndex() < endIndex)
+                        .limit(maxCount)
+                        .toList(),
+                file -> store.queryFile(file, RunFile::readHeader));
+    }
+
+    /** Returns the {@link RunHeader#computeDigest} of the runs. It does not block. */
+    public Hash computeDigest(List<RunId> ids) {
+        return RunHeader.computeDigest(ids.stream().map(id -> getRun(id).headerHash()).toList());
+    }
+
+    /** Answers at least the first of {@code queries}. */
+    public List<PostingProof> provePostings(List<PostingQuery> queries) {
+        return collectAnswers(queries, query -> store.queryFile(getRun(query.run()), file -> file.prove(query)));
+    }
+
+    public long countIndexedEntries() {
+        return store.listOutermost().stream().mapToLong(file -> file.id().getEntryCount()).sum();
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+
+    /** Returns false if there is nothing to do now. */
+    boolean runShortStep() throws IOException, InterruptedException {
+        return shortMerger.mergeNextRun(1, MAX_SHORT_MERGE_LEVEL) || buildNextRun();
+    }
+
+    boolean runLongStep() throws IOException, InterruptedException {
+        return longMerger.mergeNextRun(MAX_SHORT_MERGE_LEVEL + 1, RunId.MAX_LEVEL);
+    }
+
+    private boolean buildNextRun() throws IOException, InterruptedException {
+        store.deleteObsoleteRuns(expiredSize.getAsLong());
+        return indexer.buildNextRun(expiredSize.getAsLong());
+    }
+
+    private RunFile getRun(RunId id) {
+        RunFile file = store.findRun(id);
+        if (file == null) {
+            throw new HistoryUnavailableException(HistoryUnavailableException.Reason.GAP, "this node lacks " + id);
+        }
+        return file;
+    }
+
+    private static <Q, A extends Encodable> List<A> collectAnswers(List<Q> queries, Function<Q, A> answerQuery) {
+        List<A> answers = new ArrayList<>();
+        for (int byteCount = 0; answers.size() < queries.size() && byteCount < TARGET_ANSWER_BYTES; ) {
+            answers.add(answerQuery.apply(queries.get(answers.size())));
+            byteCount += answers.getLast().encode().length();
+        }
+        return answers;
+    }
+}

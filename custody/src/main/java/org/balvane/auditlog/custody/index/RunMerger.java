@@ -1,0 +1,78 @@
+package org.balvane.auditlog.custody.index;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.format.index.Postings;
+import org.balvane.auditlog.format.index.RunHeader;
+import org.balvane.auditlog.format.index.RunId;
+import org.balvane.auditlog.storage.Pacer;
+
+/** Merges 16 sibling runs into their parent. Not thread-safe. */
+final class RunMerger {
+    /** Over 50 times what the peak rate of a shard needs for all levels. */
+    private static final int BYTES_PER_SECOND = 48 << 20;
+
+    private static final int PACED_POSTING_COUNT = 4096;
+
+    private final RunStore store;
+    private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
+
+    RunMerger(RunStore store) {
+        this.store = store;
+    }
+
+    /** Does the lowest merge from {@code minLevel} to {@code maxLevel} whose children exist, and returns false if there is none. */
+    boolean mergeNextRun(int minLevel, int maxLevel) throws IOException, InterruptedException {
+        List<RunFile> children = store.findSiblings(minLevel - 1, maxLevel - 1);
+        if (children.isEmpty()) {
+            return false;
+        }
+        RunId id = new RunId(children.getFirst().id().level() + 1, children.getFirst().id().firstIndex());
+        List<RunReader> readers = new ArrayList<>();
+        try {
+            for (RunFile child : children) {
+                readers.add(store.queryFile(child, RunReader::new));
+            }
+            store.addRun(id, path -> writeRun(path, id, readers));
+        } finally {
+            for (RunReader reader : readers) {
+                reader.close();
+            }
+        }
+        return true;
+    }
+
+    private RunHeader writeRun(Path path, RunId id, List<RunReader> readers) throws IOException, InterruptedException {
+        GroupTable groups = new GroupTable();
+        long postingCount = 0;
+        long[] prefixes = new long[readers.size()];
+        for (int child = 0; child < prefixes.length; child++) {
+            RunHeader header = readers.get(child).getHeader();
+            header.rows().forEach(groups::addRow);
+            postingCount += header.postingCount();
+            prefixes[child] = readNextPrefix(readers.get(child));
+        }
+        try (RunWriter writer = new RunWriter(path, id, postingCount)) {
+            for (long count = 1; count <= postingCount; count++) {
+                // Of equal prefixes the first child has the lowest offset.
+                int child = 0;
+                for (int other = 1; other < prefixes.length; other++) {
+                    child = prefixes[other] < prefixes[child] ? other : child;
+                }
+                RunReader reader = readers.get(child);
+                writer.addPosting(prefixes[child], child * (id.getEntryCount() / RunId.CHILD_COUNT) + reader.getOffset());
+                prefixes[child] = readNextPrefix(reader);
+                if (count % PACED_POSTING_COUNT == 0) {
+                    pacer.pace((long) PACED_POSTING_COUNT * Postings.POSTING_BYTES);
+                }
+            }
+            return writer.finish(groups.listRows());
+        }
+    }
+
+    private long readNextPrefix(RunReader reader) {
+        return store.queryFile(reader.getFile(), _ -> reader.advance()) ? reader.getPrefix() : Long.MAX_VALUE;
+    }
+}
