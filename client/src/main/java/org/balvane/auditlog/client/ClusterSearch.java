@@ -3,6 +3,7 @@ package org.balvane.auditlog.client;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.balvane.auditlog.client.lookup.Period;
 import org.balvane.auditlog.client.lookup.RangeStart;
 import org.balvane.auditlog.client.lookup.ShardSearch;
 import org.balvane.auditlog.format.BlockHeader;
@@ -18,13 +19,29 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
         return search.startRange(getTreeSize(), null, this::findRangeStart);
     }
 
-    /** Verifies every entry of the range from {@code firstIndex} on that a node still holds. */
-    void scanEntries(long firstIndex) throws IOException, VerificationException, InterruptedException {
+    /** Returns the tree size or, if the save period ends before it, the index of the first entry with a later log time. */
+    long findEndIndex() throws IOException, VerificationException, InterruptedException {
+        Period period = search.getQuery().savePeriod();
+        if (period.until() == null) {
+            return getTreeSize();
+        }
+        try (QuerySession session = new QuerySession(shard, null)) {
+            return session.run(connection -> fetchLastHeaderBefore(session, connection, period.getUntilMillis()))
+                    .map(header -> Math.min(header.treeSize(), getTreeSize()))
+                    .orElse(0L);
+        } catch (PrunedException _) {
+            return getTreeSize();
+        }
+    }
+
+    /** Verifies every entry of the range from {@code firstIndex} to before {@code endIndex} that a node still holds. */
+    void scanEntries(long firstIndex, long endIndex) throws IOException, VerificationException, InterruptedException {
         long untilMillis = search.getQuery().savePeriod().getUntilMillis();
-        for (long index = firstIndex; index < getTreeSize(); ) {
+        for (long index = firstIndex; index < endIndex; ) {
             try (LogReader reader = openReader(index)) {
-                while (index < getTreeSize()) {
+                while (index < endIndex) {
                     List<LogEntry> page = reader.readNext();
+                    page = page.subList(0, (int) Math.min(page.size(), endIndex - index));
                     search.addPage(page);
                     if (page.getLast().getTimeMillis() >= untilMillis) {
                         return;
@@ -32,17 +49,18 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
                     index += page.size();
                 }
             } catch (PrunedException e) {
-                long heldIndex = findHeldIndex(index);
+                long heldIndex = findHeldIndex(index, endIndex);
                 search.addUnsearched(index, heldIndex - index, String.valueOf(e.getMessage()));
                 index = heldIndex;
             }
         }
     }
 
-    /** Returns an index after {@code prunedIndex} that a node holds, or the tree size. It is the first if one run is pruned. */
-    private long findHeldIndex(long prunedIndex) throws IOException, VerificationException, InterruptedException {
+    /** Returns an index after {@code prunedIndex} that a node holds, or {@code endIndex}. It is the first if one run is pruned. */
+    private long findHeldIndex(long prunedIndex, long endIndex)
+            throws IOException, VerificationException, InterruptedException {
         long lowIndex = prunedIndex + 1;
-        long highIndex = getTreeSize();
+        long highIndex = endIndex;
         while (lowIndex < highIndex) {
             long index = (lowIndex + highIndex) >>> 1;
             try (LogReader reader = openReader(index)) {

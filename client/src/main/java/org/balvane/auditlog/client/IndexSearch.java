@@ -13,7 +13,6 @@ import org.balvane.auditlog.client.lookup.ShardSearch;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.LogExcerpt;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
@@ -186,12 +185,7 @@ final class IndexSearch {
     /** Returns at least the entry at {@code index}, which is below the tree size. */
     private List<LogEntry> readPage(QuerySession session, NodeConnection connection, long index, int maxBytes)
             throws IOException, VerificationException, InterruptedException {
-        Response.Page page = session.await(connection.call(
-                new Request.Read(new Freshness(getTreeSize(), false), index, maxBytes, false), Response.Page.class));
-        CertifiedCheckpoint pageHead = shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
-        List<LogEntry> entries = shard.createPageVerifier().verifyEntries(pageHead, index, page.excerpt());
-        new RetiredKeyCheck(shard, session, connection).confirmPage(pageHead, entries);
-        return entries;
+        return SpanReader.readPage(shard, head, session, connection, index, maxBytes);
     }
 
     private long getTreeSize() {

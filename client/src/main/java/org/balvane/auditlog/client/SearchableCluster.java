@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.balvane.auditlog.client.lookup.IndexPlanner;
 import org.balvane.auditlog.client.lookup.RangeStart;
 import org.balvane.auditlog.client.lookup.SearchableLog;
 import org.balvane.auditlog.client.lookup.ShardSearch;
+import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.KeyTagger;
 import org.balvane.auditlog.client.seal.SealingDirectory;
@@ -32,8 +34,24 @@ record SearchableCluster(AuditLogClient client, KeyRing keys) implements Searcha
             Set<Bytes> tags = computeProbeTags(keys);
             new IndexSearch(shard, head, search, !tags.isEmpty())
                     .searchIndex(start, computeProbeTags(getOwnKeys()).containsAll(tags));
+            return;
+        }
+        long treeSize = head.checkpoint().treeSize();
+        Author author = client.getConfig().getSealingDirectory().author();
+        // An auditor has no node of its own, to which it could show a key.
+        long endIndex = search.getQuery().scansAll()
+                        || search.getQuery().keys().isEmpty()
+                        || author == null
+                        || treeSize - start.index() < VerifiedIndexSearch.MIN_ENTRY_COUNT
+                ? start.index()
+                : scan.findEndIndex();
+        if (author == null || endIndex - start.index() < VerifiedIndexSearch.MIN_ENTRY_COUNT) {
+            scan.scanEntries(start.index(), treeSize);
         } else {
-            scan.scanEntries(start.index());
+            IndexPlanner.Owner owner =
+                    new IndexPlanner.Owner(author.member(), getOwnKeys().createTaggers(client.getShardCount()));
+            new VerifiedIndexSearch(scan, search.createPlanner(getConfigurations(), owner))
+                    .searchRange(start.index(), endIndex);
         }
     }
 

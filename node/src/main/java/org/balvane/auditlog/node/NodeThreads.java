@@ -9,6 +9,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.node.service.ServiceHost;
 import org.balvane.auditlog.transport.Sockets;
 
 /**
@@ -25,7 +26,8 @@ final class NodeThreads implements AutoCloseable {
     private final EventLoop eventLoop = eventLoops.next();
     private final Executor computeExecutor;
     private final Executor blockingExecutor;
-    private final Executor codedReadExecutor = createPool("coded-read-", 1, Thread.NORM_PRIORITY);
+    private final Executor codedReadExecutor =
+            createPool("coded-read-", ServiceHost.CODED_READ_COUNT, Thread.NORM_PRIORITY);
     private final Executor decodingExecutor = createPool("decode-", 1, Thread.NORM_PRIORITY);
 
     NodeThreads() {

@@ -16,6 +16,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.custody.CustodyService;
 import org.balvane.auditlog.custody.RangeStore;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -66,6 +67,7 @@ final class ReplicaSession implements AutoCloseable {
     private final ClientService service;
     private final HistoryService history;
     private final CustodyService custody;
+    private final LookupIndex lookupIndex;
     private final UpgradeConsentFile consentFile;
     private int leader = -1;
     private @Nullable RevokedCertificates revokedCertificates;
@@ -77,7 +79,9 @@ final class ReplicaSession implements AutoCloseable {
             EventLoopHost host,
             LogStore store,
             RangeStore ranges,
+            LookupIndex lookupIndex,
             CopyMarkerRenewer markerRenewer) {
+        this.lookupIndex = lookupIndex;
         this.context = context;
         this.dispatcher = dispatcher;
         this.host = host;
@@ -113,6 +117,7 @@ final class ReplicaSession implements AutoCloseable {
                         this::countMissingFragments,
                         host::runGuarded),
                 store.getHistory(),
+                lookupIndex,
                 new ServiceHost(
                         settings.member(),
                         context.threads().getEventLoop(),
@@ -162,8 +167,14 @@ final class ReplicaSession implements AutoCloseable {
                 context.files().getSettings().member(),
                 description -> reportDamage(context, description));
         LogStore store = openStore(context, host);
+        LookupIndex lookupIndex;
         CopyMarkerRenewer markerRenewer;
         try {
+            lookupIndex = new LookupIndex(
+                    context.files().getDataDirectory(),
+                    store.getHistory(),
+                    store.getMaintenance()::getExpiredSize,
+                    System::nanoTime);
             markerRenewer = new CopyMarkerRenewer(marker);
         } catch (IOException | FormatException e) {
             store.close();
@@ -172,8 +183,9 @@ final class ReplicaSession implements AutoCloseable {
         try {
             return CompletableFuture.supplyAsync(
                             () -> {
-                                ReplicaSession session =
-                                        new ReplicaSession(context, dispatcher, host, store, ranges, markerRenewer);
+                                ReplicaSession session = new ReplicaSession(
+                                        context, dispatcher, host, store, ranges, lookupIndex, markerRenewer);
+                                lookupIndex.start();
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
                                     session.replica.start();
@@ -185,6 +197,7 @@ final class ReplicaSession implements AutoCloseable {
                             context.threads().getEventLoop())
                     .join();
         } catch (CompletionException e) {
+            lookupIndex.close();
             markerRenewer.close();
             store.close();
             LOG.error("Cannot create the replica", e.getCause());
@@ -282,6 +295,7 @@ final class ReplicaSession implements AutoCloseable {
         context.threads().getEventLoop().submit(service::close).awaitUninterruptibly();
         history.close();
         markerRenewer.close();
+        lookupIndex.close();
         custody.close();
         try {
             store.close();

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -89,10 +90,18 @@ record DataLayout(Path directory) {
     }
 
     long readExpiredHeight() throws IOException {
+        return readExpiredEnd(SegmentRange::lastHeight);
+    }
+
+    long readExpiredSize() throws IOException {
+        return readExpiredEnd(SegmentRange::endIndex);
+    }
+
+    private long readExpiredEnd(ToLongFunction<SegmentRange> getEnd) throws IOException {
         return listExpiryRecords().stream()
                 .map(SegmentRange::parse)
                 .filter(Objects::nonNull)
-                .mapToLong(SegmentRange::lastHeight)
+                .mapToLong(getEnd)
                 .max()
                 .orElse(0);
     }

@@ -124,6 +124,11 @@ public final class HistoryMaintenance {
         return height;
     }
 
+    /** Returns the number of entries that have expired. Does not block. */
+    public long getExpiredSize() {
+        return catalog.getExpiredSize();
+    }
+
     /** Returns whether a retained or damaged file may hold a block of {@code range}. */
     public boolean hasPartialCopy(MissingRange range) throws IOException {
         return salvageFiles.hasBlockBetween(range.firstHeight(), range.lastHeight());

@@ -41,6 +41,7 @@ final class SegmentCatalog {
     private final AtomicLong temporaryFileCount = new AtomicLong();
     private volatile Caches caches = new Caches();
     private final AtomicLong expiredHeight = new AtomicLong();
+    private final AtomicLong expiredSize = new AtomicLong();
 
     /** A segment; {@code openIndex} is null if it is sealed. */
     record Segment(SegmentRange range, @Nullable SegmentIndex openIndex) {}
@@ -81,7 +82,15 @@ final class SegmentCatalog {
 
     /** Notices a {@link DataDirectory#expire} by another process, and returns {@link #getExpiredHeight}. */
     long reloadExpiredHeight() throws IOException {
-        return expiredHeight.accumulateAndGet(layout.readExpiredHeight(), Math::max);
+        long height = layout.readExpiredHeight();
+        if (height > expiredHeight.get()) {
+            expiredSize.accumulateAndGet(layout.readExpiredSize(), Math::max);
+        }
+        return expiredHeight.accumulateAndGet(height, Math::max);
+    }
+
+    long getExpiredSize() {
+        return expiredSize.get();
     }
 
     Disk getDisk() {

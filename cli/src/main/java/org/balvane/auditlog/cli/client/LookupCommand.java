@@ -94,17 +94,21 @@ public final class LookupCommand implements Callable<Integer> {
                     "Leave this source's gaps and unkeyed records out of the verdict; '*' for all sources. Repeatable.")
     List<String> excludedSources = List.of();
 
-    // Takes seconds on a log of any size, while the default reads all of it. It is off because a forged index can omit
-    // entries; turn it on for a first look. See journal/lookup-verdicts.md.
+    // Makes a lookup in an archive fast. It is off because a forged index can omit entries; turn it on for a first
+    // look.
+    // See journal/lookup-verdicts.md.
     @Option(
             names = "--trust-index",
             description = "Read only the entries that an unverified index names. The result is never complete.")
     boolean trustsIndex;
 
-    @Option(
-            names = "--complete",
-            description = "Examine every entry. This is the default, and overrides --trust-index.")
+    @Option(names = "--complete", description = "Prove completeness. This is the default, and overrides --trust-index.")
     boolean complete;
+
+    // Also reports the records that only mention the key. It is off because it reads the whole log; turn it on to
+    // investigate a writer. See journal/lookup-index.md.
+    @Option(names = "--scan", description = "Read every entry, and also look for the key in the text of other records.")
+    boolean scansAll;
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
@@ -114,7 +118,8 @@ public final class LookupCommand implements Callable<Integer> {
                 new Period(savedSince, savedUntil),
                 members,
                 excludedSources,
-                trustsIndex && !complete);
+                trustsIndex && !complete && !scansAll,
+                scansAll);
         try (LogSource source = sourceOptions.openSource()) {
             LookupVerdict verdict = printMatches(source, query, sourceOptions.openKeys(source));
             PrintWriter errors = spec.commandLine().getErr();

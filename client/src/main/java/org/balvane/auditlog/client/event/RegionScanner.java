@@ -9,6 +9,7 @@ import org.balvane.auditlog.client.event.Region.BundleEntry;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -22,8 +23,6 @@ final class RegionScanner {
     /** Shows an event where none could be read: malformed or quoted JSON, or FHIR's XML. */
     private static final Pattern UNREAD_EVENT = Pattern.compile(
             "resourceType[\\\\\"]++\\s*+:\\s*+[\\\\\"]++AuditEvent|<(?:[\\w.-]++:)?Audit(?:Event|Message)[\\s>]");
-
-    private static final Pattern ESCAPED_LETTER = Pattern.compile("\\\\u00[4-7]");
 
     /** Bounds the tree of one resource. */
     private static final int MAX_TOKEN_COUNT = 1 << 20;
@@ -67,13 +66,7 @@ final class RegionScanner {
     static List<Region> findRegions(Bytes record, ExtractionBudget budget) {
         // In this encoding, the index of a character is the offset of its byte.
         String text = new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1);
-        return mayHoldEvent(text) ? new RegionScanner(record, budget, 0).scanText(text) : List.of();
-    }
-
-    private static boolean mayHoldEvent(String text) {
-        return text.contains("AuditEvent")
-                || text.contains("AuditMessage")
-                || (text.contains("\\u00") && ESCAPED_LETTER.matcher(text).find());
+        return EntryClass.mayHoldEvent(text) ? new RegionScanner(record, budget, 0).scanText(text) : List.of();
     }
 
     private List<Region> scanText(String text) {
@@ -211,7 +204,7 @@ final class RegionScanner {
             case "url", "fullUrl" -> owner.url = name.equals("fullUrl") || owner.url == null ? value : owner.url;
             default -> {
                 // The narrative of a resource may quote the resource.
-                if (!name.equals("div") && mayHoldEvent(value)) {
+                if (!name.equals("div") && EntryClass.mayHoldEvent(value)) {
                     int end = parserOffset + (int) parser.currentLocation().getByteOffset();
                     scanWrappedText(record.slice(start, end - start), Bytes.fromUtf8(value));
                 }

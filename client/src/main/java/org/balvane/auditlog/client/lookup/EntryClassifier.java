@@ -46,6 +46,23 @@ final class EntryClassifier {
         return storedKeys;
     }
 
+    Opener getOpener() {
+        return opener;
+    }
+
+    /** Returns the routing keys, and the value of each identifier, under which lie the events that state no system for it. */
+    List<Bytes> listIndexKeys() {
+        Set<Bytes> keys = new LinkedHashSet<>(routingKeys);
+        for (Bytes key : routingKeys) {
+            for (int offset = 0; offset < key.length(); offset++) {
+                if (key.array()[key.offset() + offset] == '|') {
+                    keys.add(key.slice(offset + 1, key.length() - offset - 1));
+                }
+            }
+        }
+        return List.copyOf(keys);
+    }
+
     Classification classifyEntry(Bytes storedKey, Bytes data, Author author, String memberName) {
         EntryView view = opener.open(storedKey, data, author);
         List<Finding> findings = new ArrayList<>();

@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.Limits;
  * @param members limits the scope to the entries of these members, by name or number; empty for all
  * @param excludedSources the sources whose gap entries and unkeyed records the verdict does not cover
  * @param trustsIndex whether to read only the entries that an unverified index names. The verdict is then never complete
+ * @param scansAll whether to read every entry even where a verified index exists, which also finds the key in the text of other records
  */
 public record LookupQuery(
         List<Bytes> keys,
@@ -22,7 +23,8 @@ public record LookupQuery(
         Period savePeriod,
         List<String> members,
         List<String> excludedSources,
-        boolean trustsIndex) {
+        boolean trustsIndex,
+        boolean scansAll) {
     /** In {@link #excludedSources}, stands for every source. */
     public static final String ALL_SOURCES = "*";
 
@@ -36,38 +38,61 @@ public record LookupQuery(
         keys.forEach(key -> FormatException.checkRange("key length in bytes", key.length(), 0, Limits.MAX_KEY_BYTES));
     }
 
+    public LookupQuery(
+            List<Bytes> keys,
+            Period eventPeriod,
+            Period savePeriod,
+            List<String> members,
+            List<String> excludedSources,
+            boolean trustsIndex) {
+        this(keys, eventPeriod, savePeriod, members, excludedSources, trustsIndex, false);
+    }
+
     /** Returns a query for {@code keys} in the whole log. */
     public static LookupQuery forKeys(Bytes... keys) {
         return new LookupQuery(List.of(keys), Period.ALL, Period.ALL, List.of(), List.of(), false);
     }
 
     public LookupQuery withEventPeriod(Period period) {
-        return new LookupQuery(keys, period, savePeriod, members, excludedSources, trustsIndex);
+        return new LookupQuery(keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll);
     }
 
     public LookupQuery withSavePeriod(Period period) {
-        return new LookupQuery(keys, eventPeriod, period, members, excludedSources, trustsIndex);
+        return new LookupQuery(keys, eventPeriod, period, members, excludedSources, trustsIndex, scansAll);
     }
 
     public LookupQuery withMembers(String... namesOrNumbers) {
-        return new LookupQuery(keys, eventPeriod, savePeriod, List.of(namesOrNumbers), excludedSources, trustsIndex);
+        return new LookupQuery(
+                keys, eventPeriod, savePeriod, List.of(namesOrNumbers), excludedSources, trustsIndex, scansAll);
     }
 
     public LookupQuery withExcludedSources(String... sources) {
-        return new LookupQuery(keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex);
+        return new LookupQuery(keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex, scansAll);
     }
 
     public LookupQuery withTrustedIndex() {
         return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, true);
     }
 
+    public LookupQuery withScan() {
+        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, false, true);
+    }
+
     /** Returns whether a key has the form of a patient's, so that a key of another form is known not to be a patient's key. */
     boolean hasPatientKey() {
-        return keys.stream().anyMatch(key -> KeyMatcher.hasPatientForm(PatientId.parse(key.toUtf8())));
+        return keys.stream().anyMatch(LookupQuery::isPatientKey);
+    }
+
+    boolean hasOnlyPatientKeys() {
+        return keys.stream().allMatch(LookupQuery::isPatientKey);
     }
 
     /** A number includes every organization that has had it; a name includes only one. */
     boolean includesMember(int number, String name) {
         return members.isEmpty() || members.contains(name) || members.contains(Integer.toString(number));
+    }
+
+    private static boolean isPatientKey(Bytes key) {
+        return KeyMatcher.hasPatientForm(PatientId.parse(key.toUtf8()));
     }
 }

@@ -24,10 +24,15 @@ public record LookupVerdict(
     /**
      * The indexes from {@code firstIndex} to before {@code size} of one shard.
      *
+     * @param indexedCount how many of them were searched through a verified index, by their keys and classes, and not by their text
      * @param archiveEnd the log time at which an archive's shard ends; null for a cluster
      */
     public record ShardRange(
-            int shard, long firstIndex, long size, @Nullable Instant archiveEnd) {}
+            int shard,
+            long firstIndex,
+            long size,
+            long indexedCount,
+            @Nullable Instant archiveEnd) {}
 
     private record Scope(
             List<String> keys,
@@ -85,12 +90,19 @@ public record LookupVerdict(
                         .map(end ->
                                 ", the end of the archive at log time " + EntryFormat.formatTime(end.toEpochMilli()))
                         .orElse("")
-                + (query.hasPatientKey() ? "" : ", among the records that have or contain the key")
+                + formatMethod()
                 + formatNames(", only of the members ", query.members())
                 + query.eventPeriod().formatBounds(", that happened")
                 + query.savePeriod().formatBounds(", saved")
                 + formatNames(
                         ", without regard to the gaps and unkeyed records of the sources ", query.excludedSources());
+    }
+
+    private String formatMethod() {
+        long indexedCount = shards.stream().mapToLong(ShardRange::indexedCount).sum();
+        String scope = indexedCount == 0 ? "have or contain the key" : "have the key";
+        return (indexedCount == 0 ? "" : ", " + indexedCount + " searched by their keys and not their text")
+                + (query.hasPatientKey() ? "" : ", among the records that " + scope);
     }
 
     private String formatOmissions() {

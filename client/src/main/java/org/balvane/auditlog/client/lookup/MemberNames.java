@@ -25,4 +25,14 @@ record MemberNames(ConfigurationChain chain) {
             }
         }
     }
+
+    /** Lists the organizations that have had the number {@code member}, in the order of the epochs. */
+    List<String> listNames(int member) {
+        return IntStream.rangeClosed(0, chain.getEpoch())
+                .mapToObj(epoch -> chain.getConfiguration(epoch).members())
+                .filter(members -> member < members.size())
+                .map(members -> members.get(member).name())
+                .distinct()
+                .toList();
+    }
 }

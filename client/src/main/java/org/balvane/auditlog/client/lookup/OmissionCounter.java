@@ -67,14 +67,18 @@ final class OmissionCounter {
     }
 
     void addCaveat(EntryMetadata entry, Caveat caveat) {
+        addCaveats(entry.memberName(), entry.shard(), entry.index(), 1, caveat);
+    }
+
+    void addCaveats(String memberName, int shard, long firstIndex, long entryCount, Caveat caveat) {
         if (isExcluded(caveat)) {
             return;
         }
-        Group group = new Group(caveat.kind(), entry.memberName(), caveat.source(), caveat.detail());
+        Group group = new Group(caveat.kind(), memberName, caveat.source(), caveat.detail());
         TimeSpan time = caveat.time() == null ? KeyMatcher.ANY_TIME : caveat.time();
         totals.merge(
                 totals.size() < MAX_GROUP_COUNT || totals.containsKey(group) ? group : group.withoutSource(),
-                new Total(1, entry.shard(), entry.index(), time.start(), time.end()),
+                new Total(entryCount, shard, firstIndex, time.start(), time.end()),
                 Total::add);
     }
 

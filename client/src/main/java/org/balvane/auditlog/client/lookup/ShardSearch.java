@@ -15,6 +15,7 @@ import org.balvane.auditlog.client.lookup.PartJoiner.Part;
 import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,8 @@ public final class ShardSearch {
 
     /** An entry before this index that states no time happened before the event period. */
     private long firstUntimedIndex;
+
+    private long indexedCount;
 
     ShardSearch(
             int shard,
@@ -93,6 +96,11 @@ public final class ShardSearch {
                 finder.findRangeStart(query.eventPeriod().getSinceMillis()).index();
         endIndex = treeSize;
         return start;
+    }
+
+    /** Returns the planner for a search of this shard through a verified index. */
+    public IndexPlanner createPlanner(ConfigurationChain configurations, IndexPlanner.Owner owner) {
+        return new IndexPlanner(this, classifier, omissions, configurations, owner);
     }
 
     /** Reports that {@code entryCount} entries from {@code firstIndex} on were not searched. */
@@ -164,8 +172,17 @@ public final class ShardSearch {
         addGroups(joiner.removeGroups());
     }
 
+    long getFirstUntimedIndex() {
+        return firstUntimedIndex;
+    }
+
+    void addIndexedCount(long entryCount) {
+        indexedCount += entryCount;
+    }
+
     LookupVerdict.ShardRange getRange() {
-        return new LookupVerdict.ShardRange(shard, Math.min(start.index(), endIndex), endIndex, archiveEnd);
+        return new LookupVerdict.ShardRange(
+                shard, Math.min(start.index(), endIndex), endIndex, indexedCount, archiveEnd);
     }
 
     private boolean isInScope(EntryMetadata entry) {

@@ -8,12 +8,22 @@ import org.balvane.auditlog.format.Entry;
 public final class KeyTagger {
     private static final int DIGEST_LENGTH = 16;
 
+    /** It starts with a byte that no UTF-8 key has, so the id is no part of a key's tag. */
+    private static final Bytes ID_INFO = Entry.SEALED_PREFIX;
+
     private final Bytes secret;
     private final int shardCount;
+    private final int secretId;
 
     KeyTagger(Bytes secret, int shardCount) {
         this.secret = secret;
         this.shardCount = shardCount;
+        secretId = Primitives.computeHmac(secret, ID_INFO).asByteBuffer().getInt() >>> 1 | 1;
+    }
+
+    /** Returns a public name for the secret, above 0, by which a reader knows whether it can compute an entry's tag. */
+    public int getSecretId() {
+        return secretId;
     }
 
     /** Returns whether {@code key} has the form of a tag. The first byte of its counter is 0, for any number of shards. */

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.index.SealHeader;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,13 @@ public final class Opener {
 
     static Bytes getPublicKey(AsymmetricCipherKeyPair keyPair) {
         return Bytes.wrap(Primitives.createHpke().serializePublicKey(keyPair.getPublic()));
+    }
+
+    /** Returns whether an identity has one of the concatenated {@code recipientIds}. */
+    public boolean isRecipient(Bytes recipientIds) {
+        int length = SealHeader.RECIPIENT_ID_LENGTH;
+        return IntStream.range(0, recipientIds.length() / length)
+                .anyMatch(position -> keyPairsById.containsKey(recipientIds.slice(position * length, length)));
     }
 
     /** Returns what this reader can see of a stored entry. Any member can append a malformed one, so it never throws. */

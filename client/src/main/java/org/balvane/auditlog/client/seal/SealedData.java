@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.seal;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
@@ -7,6 +8,8 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.index.EntryClass;
+import org.balvane.auditlog.format.index.SealHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +29,8 @@ record SealedData(
         Bytes commitment,
         Bytes header,
         Bytes ciphertext) {
-    static final int MAX_RECIPIENT_COUNT = 16;
+    static final int MAX_RECIPIENT_COUNT = SealHeader.MAX_RECIPIENT_COUNT;
     static final int SALT_LENGTH = 16;
-
-    private static final int VERSION_WITHOUT_AUTHOR = 1;
-    private static final int VERSION_WITH_AUTHOR = 2;
-    private static final int VERSION_OF_TRANSFER = 3;
 
     private static final Bytes ENTRY_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 entry key");
     private static final Bytes CIPHER_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 cipher key");
@@ -41,7 +40,7 @@ record SealedData(
     static Bytes encodeSessionHeader(List<WrappedKey> wrappedKeys) {
         return new Encoder()
                 .writeRaw(Entry.SEALED_PREFIX)
-                .writeU8(VERSION_WITH_AUTHOR)
+                .writeU8(SealHeader.VERSION_WITH_CLASS)
                 .writeList(wrappedKeys)
                 .toBytes();
     }
@@ -54,16 +53,18 @@ record SealedData(
     }
 
     static boolean namesAuthor(Bytes sessionHeader) {
-        return readVersion(sessionHeader) != VERSION_WITHOUT_AUTHOR;
+        return SealHeader.readVersion(new Decoder(sessionHeader)) != SealHeader.VERSION_WITHOUT_AUTHOR;
     }
 
-    private static int readVersion(Bytes data) {
-        if (!Entry.isSealed(data)) {
-            throw new FormatException("the entry is not sealed");
-        }
-        Decoder decoder = new Decoder(data);
-        decoder.readRaw(Entry.SEALED_PREFIX.length());
-        return decoder.readU8();
+    /** Returns the header up to the salt. A session of an earlier release declares nothing, so that it repeats its bytes. */
+    static Bytes encodeHeaderStart(Bytes sessionHeader, EntryClass entryClass, int tagSecretId) {
+        return SealHeader.readVersion(new Decoder(sessionHeader)) == SealHeader.VERSION_WITH_CLASS
+                ? new Encoder(sessionHeader.length() + 1 + Integer.BYTES)
+                        .writeRaw(sessionHeader)
+                        .writeEnum(entryClass)
+                        .writeU32(tagSecretId)
+                        .toBytes()
+                : sessionHeader;
     }
 
     static List<Bytes> listRecipientIds(Bytes sessionHeader) {
@@ -75,10 +76,10 @@ record SealedData(
                 input -> WrappedKey.readFrom(input).recipientId());
     }
 
-    static Bytes seal(Bytes sessionHeader, Bytes sessionKey, Bytes salt, Bytes plaintext) {
+    static Bytes seal(Bytes headerStart, Bytes sessionKey, Bytes salt, Bytes plaintext) {
         CipherKey key = CipherKey.derive(deriveEntryKey(sessionKey, salt));
-        Bytes header = new Encoder(sessionHeader.length() + SALT_LENGTH + Primitives.KEY_LENGTH)
-                .writeRaw(sessionHeader)
+        Bytes header = new Encoder(headerStart.length() + SALT_LENGTH + Primitives.KEY_LENGTH)
+                .writeRaw(headerStart)
                 .writeRaw(salt)
                 .writeRaw(key.commitment())
                 .toBytes();
@@ -89,33 +90,26 @@ record SealedData(
     static Bytes encodeTransfer(Bytes data, Bytes transferKey, Bytes appenderId) {
         return new Encoder()
                 .writeRaw(Entry.SEALED_PREFIX)
-                .writeU8(VERSION_OF_TRANSFER)
+                .writeU8(SealHeader.VERSION_OF_TRANSFER)
                 .writeRaw(Primitives.computeHmac(transferKey, appenderId))
                 .writeRaw(data)
                 .toBytes();
     }
 
     static SealedData parse(Bytes data) {
-        if (readVersion(data) != VERSION_OF_TRANSFER) {
-            return parseOriginal(data, VERSION_WITHOUT_AUTHOR, Bytes.EMPTY);
+        Decoder decoder = new Decoder(data);
+        SealHeader start = SealHeader.readFrom(decoder);
+        List<WrappedKey> wrappedKeys = new ArrayList<>();
+        for (Decoder keys = new Decoder(start.wrappedKeys()); keys.getRemainingLength() > 0; ) {
+            wrappedKeys.add(WrappedKey.readFrom(keys));
         }
-        Decoder decoder = new Decoder(data);
-        decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
-        Bytes transferMac = decoder.readRaw(Primitives.KEY_LENGTH);
-        return parseOriginal(decoder.readRaw(decoder.getRemainingLength()), VERSION_WITH_AUTHOR, transferMac);
-    }
-
-    private static SealedData parseOriginal(Bytes data, int minVersion, Bytes transferMac) {
-        FormatException.checkRange("seal version", readVersion(data), minVersion, VERSION_WITH_AUTHOR);
-        Decoder decoder = new Decoder(data);
-        decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
         return new SealedData(
-                namesAuthor(data),
-                transferMac,
-                decoder.readList("recipient", MAX_RECIPIENT_COUNT, WrappedKey::readFrom),
+                start.version() != SealHeader.VERSION_WITHOUT_AUTHOR,
+                start.transferMac(),
+                wrappedKeys,
                 decoder.readRaw(SALT_LENGTH),
                 decoder.readRaw(Primitives.KEY_LENGTH),
-                decoder.sliceFrom(0),
+                decoder.sliceFrom(start.transferMac().length() == 0 ? 0 : SealHeader.TRANSFER_LENGTH),
                 decoder.readRaw(FormatException.checkRange(
                         "ciphertext length", decoder.getRemainingLength(), Primitives.TAG_LENGTH, Integer.MAX_VALUE)));
     }

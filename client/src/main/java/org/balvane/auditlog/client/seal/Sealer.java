@@ -10,6 +10,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,12 @@ public final class Sealer {
      * member. Append only what {@link SpooledSeal#bindAuthor} returns for the result.
      */
     public Entry sealForSpool(Entry entry) {
-        return requireCurrentSession().sealForSpool(entry, generateOrdinal());
+        return sealForSpool(entry, EntryClass.classifyRecord(entry));
+    }
+
+    /** Like {@link #sealForSpool(Entry)}, for a writer that has parsed the entry. A lookup may skip it if {@code entryClass} is false. */
+    public Entry sealForSpool(Entry entry, EntryClass entryClass) {
+        return requireCurrentSession().sealForSpool(entry, generateOrdinal(), entryClass);
     }
 
     /** With a counter, two copies of this process would seal equal entries to the same bytes, and get one receipt. */

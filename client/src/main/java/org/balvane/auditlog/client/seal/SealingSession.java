@@ -7,6 +7,7 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.jspecify.annotations.Nullable;
 
 /** A session key, encrypted for a fixed set of recipients. Thread-safe. */
@@ -72,19 +73,24 @@ public final class SealingSession {
      * plaintext, so a repeated {@code ordinal} reveals only whether two entries are equal.
      */
     public Entry seal(Entry entry, long ordinal) {
+        return seal(entry, ordinal, EntryClass.classifyRecord(entry));
+    }
+
+    private Entry seal(Entry entry, long ordinal, EntryClass entryClass) {
         Entry.checkLength(entry.data().length());
         Bytes plaintext = Compression.compress(entry, authorId);
         Bytes salt = Primitives.computeHmac(
                         saltKey, new Encoder(Long.BYTES).writeI64(ordinal).toBytes(), plaintext)
                 .slice(0, SealedData.SALT_LENGTH);
-        return new Entry(tagger.computeTag(entry.key()), SealedData.seal(sessionHeader, sessionKey, salt, plaintext));
+        Bytes headerStart = SealedData.encodeHeaderStart(sessionHeader, entryClass, tagger.getSecretId());
+        return new Entry(tagger.computeTag(entry.key()), SealedData.seal(headerStart, sessionKey, salt, plaintext));
     }
 
     /** Returns the {@link SpooledSeal} of {@link #seal}. */
-    Entry sealForSpool(Entry entry, long ordinal) {
-        Entry sealed = seal(entry, ordinal);
+    Entry sealForSpool(Entry entry, long ordinal, EntryClass entryClass) {
+        Entry sealed = seal(entry, ordinal, entryClass);
         Bytes entryKey = SealedData.deriveEntryKey(
-                sessionKey, sealed.data().slice(sessionHeader.length(), SealedData.SALT_LENGTH));
+                sessionKey, SealedData.parse(sealed.data()).salt());
         return SpooledSeal.encodeEntry(sealed, authorId, SealedData.deriveTransferKey(entryKey));
     }
 

@@ -6,6 +6,7 @@ import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.index.SealHeader;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKE;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param recipientId the first bytes of the SHA-256 of the recipient's public key
  */
 record WrappedKey(Bytes recipientId, Bytes encapsulation, Bytes ciphertext) implements Encodable {
-    private static final int ID_LENGTH = 4;
+    private static final int ID_LENGTH = SealHeader.RECIPIENT_ID_LENGTH;
     private static final Bytes INFO = Bytes.fromUtf8("auditlog seal v1 session key");
 
     static WrappedKey wrap(Bytes sessionKey, Bytes publicKey) {

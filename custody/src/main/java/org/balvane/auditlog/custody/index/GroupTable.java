@@ -39,7 +39,8 @@ final class GroupTable {
         }
         EntryGroup.Kind kind = group.kind();
         if (group.keyPrefix() != EntryGroup.ANY_KEY) {
-            int maxKeyCount = kind.entryClass() == EntryClass.SOURCE_RECORD ? MAX_SOURCE_KEY_COUNT : MAX_STATED_KEY_COUNT;
+            int maxKeyCount =
+                    kind.entryClass() == EntryClass.SOURCE_RECORD ? MAX_SOURCE_KEY_COUNT : MAX_STATED_KEY_COUNT;
             if (keyCounts.getOrDefault(kind, 0) == maxKeyCount) {
                 return selectGroup(group.withoutKey());
             }

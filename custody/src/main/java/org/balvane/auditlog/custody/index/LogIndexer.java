@@ -73,7 +73,9 @@ final class LogIndexer {
 
     private Block readBlockOf(long index) throws InterruptedException {
         Block block = lastBlock;
-        if (block == null || index < block.getFirstIndex() || index >= block.header().treeSize()) {
+        if (block == null
+                || index < block.getFirstIndex()
+                || index >= block.header().treeSize()) {
             block = history.readBlockOfLeaf(index);
             lastBlock = block;
             pacer.pace(block.encodedPayload().length());

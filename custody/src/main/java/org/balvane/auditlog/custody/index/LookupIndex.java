@@ -68,7 +68,8 @@ public final class LookupIndex implements AutoCloseable {
     public List<RunHeader> listRuns(long firstIndex, long endIndex, int maxCount) {
         return collectAnswers(
                 store.listOffered().stream()
-                        .filter(file -> file.id().getEndIndex() > firstIndex && file.id().firstIndex() < endIndex)
+                        .filter(file -> file.id().getEndIndex() > firstIndex
+                                && file.id().firstIndex() < endIndex)
                         .limit(maxCount)
                         .toList(),
                 file -> store.queryFile(file, RunFile::readHeader));
@@ -76,7 +77,8 @@ public final class LookupIndex implements AutoCloseable {
 
     /** Returns the {@link RunHeader#computeDigest} of the runs. It does not block. */
     public Hash computeDigest(List<RunId> ids) {
-        return RunHeader.computeDigest(ids.stream().map(id -> getRun(id).headerHash()).toList());
+        return RunHeader.computeDigest(
+                ids.stream().map(id -> getRun(id).headerHash()).toList());
     }
 
     /** Answers at least the first of {@code queries}. */
@@ -85,7 +87,9 @@ public final class LookupIndex implements AutoCloseable {
     }
 
     public long countIndexedEntries() {
-        return store.listOutermost().stream().mapToLong(file -> file.id().getEntryCount()).sum();
+        return store.listOutermost().stream()
+                .mapToLong(file -> file.id().getEntryCount())
+                .sum();
     }
 
     @Override

@@ -50,7 +50,8 @@ record RunFile(Path path, RunId id, Hash headerHash) {
     /** Reads up to {@code pageCount} pages, unverified. */
     static Bytes readPages(ReadableFile input, RunHeader header, long firstPage, int pageCount) throws IOException {
         long offset = firstPage * Postings.PAGE_BYTES;
-        return input.read(offset, (int) Math.min((long) pageCount * Postings.PAGE_BYTES, getTreeOffset(header) - offset));
+        return input.read(
+                offset, (int) Math.min((long) pageCount * Postings.PAGE_BYTES, getTreeOffset(header) - offset));
     }
 
     RunHeader readHeader() throws IOException {
@@ -65,7 +66,9 @@ record RunFile(Path path, RunId id, Hash headerHash) {
             long firstPage = Math.max(0, countPagesBefore(input, header, query) - 1);
             long endPage = firstPage + 1;
             while (endPage < Math.min(header.getPageCount(), firstPage + PostingProof.MAX_PAGE_COUNT)
-                    && readPosting(input, endPage * Postings.PAGE_POSTING_COUNT - 1).getPrefix(0) <= query.prefix()) {
+                    && readPosting(input, endPage * Postings.PAGE_POSTING_COUNT - 1)
+                                    .getPrefix(0)
+                            <= query.prefix()) {
                 endPage++;
             }
             PostingProof proof = new PostingProof(

@@ -29,7 +29,8 @@ final class RunMerger {
         if (children.isEmpty()) {
             return false;
         }
-        RunId id = new RunId(children.getFirst().id().level() + 1, children.getFirst().id().firstIndex());
+        RunId id = new RunId(
+                children.getFirst().id().level() + 1, children.getFirst().id().firstIndex());
         List<RunReader> readers = new ArrayList<>();
         try {
             for (RunFile child : children) {
@@ -62,7 +63,8 @@ final class RunMerger {
                     child = prefixes[other] < prefixes[child] ? other : child;
                 }
                 RunReader reader = readers.get(child);
-                writer.addPosting(prefixes[child], child * (id.getEntryCount() / RunId.CHILD_COUNT) + reader.getOffset());
+                writer.addPosting(
+                        prefixes[child], child * (id.getEntryCount() / RunId.CHILD_COUNT) + reader.getOffset());
                 prefixes[child] = readNextPrefix(reader);
                 if (count % PACED_POSTING_COUNT == 0) {
                     pacer.pace((long) PACED_POSTING_COUNT * Postings.POSTING_BYTES);

@@ -128,7 +128,8 @@ final class RunStore {
             List<RunFile> siblings = new ArrayList<>();
             for (RunFile file : outermost) {
                 RunId id = file.id();
-                long parentIndex = RunId.findEnclosing(level + 1, id.firstIndex()).firstIndex();
+                long parentIndex =
+                        RunId.findEnclosing(level + 1, id.firstIndex()).firstIndex();
                 if (!siblings.isEmpty() && siblings.getFirst().id().firstIndex() < parentIndex) {
                     siblings.clear();
                 }
@@ -153,7 +154,8 @@ final class RunStore {
             return query.run(file);
         } catch (IOException | FormatException e) {
             String description = "cannot read " + file.path() + ": " + e;
-            if (!Thread.currentThread().isInterrupted() && (e instanceof FormatException || !Files.exists(file.path()))) {
+            if (!Thread.currentThread().isInterrupted()
+                    && (e instanceof FormatException || !Files.exists(file.path()))) {
                 dropDamagedRun(file, description);
             }
             throw new HistoryUnavailableException(HistoryUnavailableException.Reason.DAMAGED, description);

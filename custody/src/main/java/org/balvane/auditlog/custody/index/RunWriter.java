@@ -63,8 +63,8 @@ final class RunWriter implements Closeable {
         if (page.position() > 0) {
             writePage();
         }
-        RunHeader header =
-                new RunHeader(id, postingCount, new MerkleFrontier(pageCount, List.copyOf(frontier)).computeRoot(), rows);
+        RunHeader header = new RunHeader(
+                id, postingCount, new MerkleFrontier(pageCount, List.copyOf(frontier)).computeRoot(), rows);
         tailOutput.write(RunFile.encodeTail(header).toByteArray());
         pageOutput.flush();
         tailOutput.flush();

@@ -70,7 +70,8 @@ public record EntryGroup(Kind kind, int tagSecretId, Bytes recipientIds, long ke
     }
 
     private static EntryGroup create(Kind kind, int tagSecretId, Bytes recipientIds, Bytes storedKey) {
-        boolean namesKey = kind.entryClass() == EntryClass.KEYED_RECORD || kind.entryClass() == EntryClass.SOURCE_RECORD;
+        boolean namesKey =
+                kind.entryClass() == EntryClass.KEYED_RECORD || kind.entryClass() == EntryClass.SOURCE_RECORD;
         return new EntryGroup(kind, tagSecretId, recipientIds, namesKey ? Postings.computePrefix(storedKey) : ANY_KEY);
     }
 }

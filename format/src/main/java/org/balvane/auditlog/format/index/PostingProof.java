@@ -6,7 +6,6 @@ import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.VerificationException;
-
 import org.balvane.auditlog.format.merkle.RangeProof;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.format.index;
 
-import org.balvane.auditlog.format.merkle.MerkleHashes;
-import org.balvane.auditlog.format.Encoder;
 import java.nio.ByteBuffer;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.merkle.MerkleHashes;
 
 /**
  * Consecutive postings of a run, in ascending order. A posting is a 48-bit prefix and an entry's 32-bit offset in the run. Each entry

@@ -41,7 +41,8 @@ public record RunHeader(RunId id, long postingCount, Hash pageRoot, List<Row> ro
                 decoder.readList(
                         "group",
                         Limits.MAX_MEMBER_COUNT * MAX_ROWS_PER_MEMBER,
-                        input -> new Row(EntryGroup.readFrom(input), input.readU64(), input.readU64(), input.readU64())));
+                        input -> new Row(
+                                EntryGroup.readFrom(input), input.readU64(), input.readU64(), input.readU64())));
     }
 
     /** Returns the value on which nodes agree about the runs with {@code headerHashes}. */

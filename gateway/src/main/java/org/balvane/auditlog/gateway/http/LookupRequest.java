@@ -30,7 +30,8 @@ final class LookupRequest {
                 new Period(parseTime(call, "saved_since"), parseTime(call, "saved_until")),
                 call.uri().parameters().getOrDefault("member", List.of()),
                 call.uri().parameters().getOrDefault("exclude_source", List.of()),
-                !call.getBooleanParameter("complete", true));
+                !call.getBooleanParameter("complete", true),
+                call.getBooleanParameter("scan", false));
     }
 
     private static @Nullable Instant parseTime(Call call, String name) {

@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
@@ -36,6 +37,7 @@ import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.api.Envelope;
 import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.IndexRequest;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
@@ -55,13 +57,15 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final UpgradeService upgrades;
     private final PageServer pages;
     private final WorkQueue proofs;
+    private final LookupIndex lookupIndex;
     private final RecordAdmission records;
     private final ResponseBudget responseBudget = new ResponseBudget();
     private final Set<ClientSession> sessions = new HashSet<>();
     private final SequencedMap<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
     private final Future<?> ticker;
 
-    public ClientService(ServedReplica replica, LogHistory history, ServiceHost host) {
+    public ClientService(ServedReplica replica, LogHistory history, LookupIndex lookupIndex, ServiceHost host) {
+        this.lookupIndex = lookupIndex;
         this.context = new ServiceContext(replica, history, host);
         this.host = host;
         this.revocations = new RevocationService(context);
@@ -259,6 +263,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         requestId,
                         new Freshness(find.treeSize(), false),
                         _ -> KeySearch.findMatches(context.history(), find));
+            case Request.QueryIndex(IndexRequest query) ->
+                serveProof(session, requestId, new Freshness(0, false), _ -> KeySearch.queryIndex(lookupIndex, query));
             case Request.FindProducerKey find ->
                 serveProof(
                         session,

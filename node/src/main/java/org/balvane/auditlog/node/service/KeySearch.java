@@ -2,13 +2,16 @@ package org.balvane.auditlog.node.service;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.transport.api.IndexRequest;
+import org.balvane.auditlog.transport.api.IndexResponse;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 
-/** Answers one step of a lookup from the segments' key and time indexes. Blocks on the disk. */
+/** Answers one step of a lookup from the lookup index, or the segments' key and time indexes. Blocks on the disk. */
 public final class KeySearch {
     /** Bounds the segments that one request opens. */
     private static final long MAX_SEARCHED_ENTRY_COUNT = 1 << 20;
@@ -27,6 +30,15 @@ public final class KeySearch {
                 .toList();
         long nextIndex = indexes.size() == Response.KeyMatches.MAX_INDEX_COUNT ? indexes.getLast() + 1 : searchedEnd;
         return new Response.KeyMatches(startIndex, indexes, nextIndex >= endIndex ? request.treeSize() : nextIndex);
+    }
+
+    static IndexResponse queryIndex(LookupIndex index, IndexRequest request) {
+        return switch (request) {
+            case IndexRequest.ListRuns list ->
+                new IndexResponse.Runs(index.listRuns(list.firstIndex(), list.endIndex(), IndexRequest.MAX_ITEM_COUNT));
+            case IndexRequest.GetDigest get -> new IndexResponse.Digest(index.computeDigest(get.runs()));
+            case IndexRequest.FindPostings find -> new IndexResponse.Proofs(index.provePostings(find.queries()));
+        };
     }
 
     static Response.KeyMatches findProducerMatch(LogHistory history, Request.FindProducerKey request) {

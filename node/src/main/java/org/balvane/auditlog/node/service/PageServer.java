@@ -62,7 +62,7 @@ final class PageServer {
     private final Map<ClientSession, Reader> readers = new HashMap<>();
     private final Set<ClientSession> sendingSessions = new LinkedHashSet<>();
     private BlockBuffer buffer = new BlockBuffer();
-    private BlockBuffer codedBuffer = new BlockBuffer();
+
     private long heldBytes;
     private boolean retryScheduled;
 
@@ -72,7 +72,7 @@ final class PageServer {
         this.history = history;
         this.loop = host.loop();
         this.builds = new WorkQueue(loop, host.blockingExecutor(), 1);
-        this.codedBuilds = new WorkQueue(loop, host.codedReadExecutor(), 1);
+        this.codedBuilds = new WorkQueue(loop, host.codedReadExecutor(), ServiceHost.CODED_READ_COUNT);
     }
 
     void serve(ClientSession session, long requestId, Request.Read read, CertifiedHeader checkpoint) {
@@ -89,7 +89,6 @@ final class PageServer {
         }
         if (readers.isEmpty()) {
             buffer = new BlockBuffer();
-            codedBuffer = new BlockBuffer();
         }
     }
 
@@ -146,7 +145,7 @@ final class PageServer {
         holdBytes(reader, maxBytes);
         Request.Read read = request.read();
         boolean isCoded = read.firstIndex() < codedSize.getAsLong();
-        BlockBuffer currentBuffer = isCoded ? codedBuffer : buffer;
+        BlockBuffer currentBuffer = isCoded ? new BlockBuffer() : buffer;
         (isCoded ? codedBuilds : builds)
                 .submit(
                         session,

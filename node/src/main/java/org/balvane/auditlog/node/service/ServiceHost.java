@@ -25,4 +25,7 @@ public record ServiceHost(
         Executor codedReadExecutor,
         Supplier<ConfigurationChain> configurations,
         UpgradeConsentFile consentFile,
-        Consumer<RefusalReason> onRefusal) {}
+        Consumer<RefusalReason> onRefusal) {
+    /** How many pages of coded history a node builds at a time. Each mostly waits for peers. */
+    public static final int CODED_READ_COUNT = 8;
+}

@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
@@ -83,6 +84,7 @@ final class ClientServiceTest implements ConnectionHandler {
         service = new ClientService(
                 replica,
                 store.getHistory(),
+                new LookupIndex(directory, store.getHistory(), () -> 0, System::nanoTime),
                 new ServiceHost(
                         0,
                         network.getEventLoop(),

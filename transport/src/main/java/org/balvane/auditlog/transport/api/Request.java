@@ -68,6 +68,10 @@ public sealed interface Request extends Encodable {
                     23,
                     SubmitCertificateRevocation.class,
                     decoder -> new SubmitCertificateRevocation(CertificateRevocation.readFrom(decoder)))
+            .register(
+                    45,
+                    QueryIndex.class,
+                    decoder -> new QueryIndex(IndexRequest.CODEC.decode(decoder.readRaw(decoder.getRemainingLength()))))
             .register(25, GetCustodyStatus.class, decoder -> new GetCustodyStatus())
             .register(63, GetVoteDelays.class, decoder -> new GetVoteDelays());
 
@@ -243,6 +247,14 @@ public sealed interface Request extends Encodable {
     record GetStatus() implements Request {
         @Override
         public void writeTo(Encoder encoder) {}
+    }
+
+    /** Asks for an {@link IndexResponse}. */
+    record QueryIndex(IndexRequest query) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeRaw(IndexRequest.CODEC.encode(query));
+        }
     }
 
     /** Asks for a {@link CustodyStatus}. */

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A message from a node to a client. A client believes none of it without verification. */
 public sealed interface Response extends Encodable
-        permits Response.Accepted,
+        permits IndexResponse,
+                Response.Accepted,
                 Response.Refusal,
                 Response.NewConfiguration,
                 Response.Receipts,
@@ -73,6 +74,9 @@ public sealed interface Response extends Encodable
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
+            .register(45, IndexResponse.Runs.class, IndexResponse.Runs::readFrom)
+            .register(46, IndexResponse.Digest.class, decoder -> new IndexResponse.Digest(decoder.readHash()))
+            .register(47, IndexResponse.Proofs.class, IndexResponse.Proofs::readFrom)
             .register(20, CustodyStatus.class, CustodyStatus::readFrom)
             .register(63, VoteDelays.class, VoteDelays::readFrom)
             .register(18, ReleaseStatus.class, ReleaseStatus::readFrom)
