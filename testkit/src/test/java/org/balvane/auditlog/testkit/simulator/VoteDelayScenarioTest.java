@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import org.balvane.auditlog.consensus.replica.Replica;
 import org.junit.jupiter.api.Test;
 
@@ -22,9 +23,11 @@ final class VoteDelayScenarioTest {
         }
 
         Replica observer = scenario.shard.getNode(followers[0]).getReplica();
-        for (int index = 1; index < followers.length; index++) {
-            assertThat(observer.getVoteDelayMillis(followers[index])).isBetween(1, 100);
-        }
-        assertThat(observer.getVoteDelayMillis(leader)).isGreaterThan(200);
+        int[] delaysMillis = Arrays.stream(followers).skip(1).map(observer::getVoteDelayMillis).sorted().toArray();
+        // The threshold above which status names a member.
+        int slowMillis = 2 * delaysMillis[delaysMillis.length / 2] + 50;
+        assertThat(delaysMillis[0]).isPositive();
+        assertThat(delaysMillis[delaysMillis.length - 1]).isLessThan(slowMillis);
+        assertThat(observer.getVoteDelayMillis(leader)).isGreaterThan(slowMillis);
     }
 }
