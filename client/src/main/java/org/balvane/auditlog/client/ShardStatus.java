@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedTerms recent terms, oldest first
  * @param codedSize the entries under a custody certificate: the most that more than {@code f} nodes report
  * @param fragmentHolders the members whose recovered nodes report that they lack no fragment of the coded history
- * @param slowMembers the members that delay appends while they lead, or while the quorum needs them
+ * @param slowMembers the running members that delay appends while they lead, or while the quorum needs them
  */
 public record ShardStatus(
         int shard,

@@ -180,7 +180,9 @@ final class StatusQuery {
                         .filter(custody -> custody.getValue().missingFragmentCount() == 0)
                         .map(Map.Entry::getKey)
                         .toList(),
-                SlowMember.findAll(voteDelayReports, configuration)));
+                SlowMember.findAll(voteDelayReports, configuration).stream()
+.filter(slow -> answers.containsKey(slow.member()))
+.toList()));
     }
 
     private long findCodedSize() {

@@ -19,6 +19,9 @@ public final class VoteDelayMeter {
     /** The time constant of the mean. */
     private static final double MEAN_PERIOD_MILLIS = 5000;
 
+    /** One late vote, as after a start, does not make a peer slow. */
+    private static final double MAX_WEIGHT = 0.1;
+
     private final Context context;
     private final BlockTree tree;
 
@@ -46,7 +49,7 @@ public final class VoteDelayMeter {
         long height = isTracked(votedHeights[voter] + 1) ? votedHeights[voter] + 1 : block.height();
         long now = context.getTimeMillis();
         long delayMillis = Math.min(now - seenMillis[getIndex(height)], ProgressTracker.MAX_LAG_MILLIS);
-        double weight = Math.min(1, (now - votedMillis[voter]) / MEAN_PERIOD_MILLIS);
+        double weight = Math.min(MAX_WEIGHT, (now - votedMillis[voter]) / MEAN_PERIOD_MILLIS);
         meanMillis[voter] += weight * (delayMillis - meanMillis[voter]);
         votedHeights[voter] = block.height();
         votedMillis[voter] = now;
