@@ -181,8 +181,8 @@ final class StatusQuery {
                         .map(Map.Entry::getKey)
                         .toList(),
                 SlowMember.findAll(voteDelayReports, configuration).stream()
-.filter(slow -> answers.containsKey(slow.member()))
-.toList()));
+                        .filter(slow -> answers.containsKey(slow.member()))
+                        .toList()));
     }
 
     private long findCodedSize() {

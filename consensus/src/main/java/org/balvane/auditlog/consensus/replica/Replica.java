@@ -439,7 +439,7 @@ public final class Replica {
     /** Repeats what {@code member} may have missed while it was disconnected. */
     public void onPeerConnected(int member) {
         recovery.onPeerConnected(member);
-
+        stateSync.onPeerConnected(member);
         retransmitter.resend(MemberSet.of(member));
     }
 

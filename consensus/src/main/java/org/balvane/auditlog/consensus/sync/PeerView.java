@@ -9,6 +9,9 @@ import org.balvane.auditlog.format.MemberSet;
 
 /** What the sync package uses of this node's knowledge about its peers. */
 final class PeerView implements RequestScheduler.Network {
+    /** Half of the shallowest queue that routers commonly have. */
+    private static final long MAX_IDLE_QUEUE_MILLIS = 10;
+
     private final Context context;
     private final Peers peers;
     private final NetworkEstimator estimator;
@@ -52,6 +55,12 @@ final class PeerView implements RequestScheduler.Network {
     @Override
     public long getRoundTripMillis(int peer) {
         return Math.min(estimator.getRoundTripMillis(peer), 2 * estimator.getHopMillis());
+    }
+
+    @Override
+    public boolean isInboundPathIdle() {
+        return estimator.computeInboundQueueMillis() < MAX_IDLE_QUEUE_MILLIS
+                && estimator.getLoopDelayMillis() < RequestWindow.JITTER_MILLIS;
     }
 
     /** Returns the time after which a message that a peer sent unasked is late. */

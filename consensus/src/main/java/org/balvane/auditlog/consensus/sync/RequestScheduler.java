@@ -32,6 +32,9 @@ final class RequestScheduler<K> {
 
         /** Returns the current round trip, within a bound that {@code peer} cannot raise. */
         long getRoundTripMillis(int peer);
+
+        /** Returns whether heartbeats arrive without queueing, in this node's downlink or before its event loop. */
+        boolean isInboundPathIdle();
     }
 
     /**
@@ -189,9 +192,15 @@ final class RequestScheduler<K> {
                     replyMillis,
                     network.getLeastRoundTripMillis(peer),
                     request.precedingBytes(),
-                    isWindowLimiting);
+                    isWindowLimiting,
+                    hasIdleSource() && network.isInboundPathIdle());
         }
         markAnswered(item, peer);
+    }
+
+    /** Gives up the open requests to {@code peer}, since a replaced connection loses what it had not delivered. */
+    void onReconnection(int peer) {
+        items.values().forEach(item -> closeRequest(item, peer));
     }
 
     /** Notes that {@code peer} cannot supply the items that match {@code filter}, so that others are asked at once. */
@@ -221,6 +230,12 @@ final class RequestScheduler<K> {
         Item item = items.get(key);
         return item == null
                 || !isDue(item.createdMillis + getTimeoutMillis(item.replyBytes, peer), network.getTimeMillis());
+    }
+
+    /** Returns whether the window is smaller than two open requests of the mean size to each peer, which keep its connection busy. */
+    private boolean hasIdleSource() {
+        return window.getBytes() * sources.getOpenCount()
+                < 2 * openBytes * network.getUsablePeers().size();
     }
 
     private long getTimeoutMillis(long replyBytes, int peer) {
@@ -272,7 +287,8 @@ final class RequestScheduler<K> {
                 sources.recordFailure(peer, getTimeoutMillis(item.replyBytes, peer), now);
                 boolean doubles = !item.isSizeKnown && 2 * item.backoffBytes <= Limits.MAX_PAYLOAD_BYTES;
                 item.backoffBytes += doubles ? item.backoffBytes : item.replyBytes;
-                if (repliedMillis < request.sentMillis()) {
+                // A small reply is also late while this node works through the messages of a pause.
+                if (repliedMillis < request.sentMillis() && item.replyBytes >= RequestWindow.MIN_BYTES) {
                     window.reset();
                 }
             }

@@ -36,18 +36,27 @@ final class RequestWindow {
      * @param roundTripMillis the least round trip to the reply's sender
      * @param precedingBytes the bytes that were on request when this reply was requested
      * @param isLimiting whether requests are waiting for the window; otherwise a larger one would be untested
+     * @param hasSpareCapacity whether this node receives without a queue and could ask more peers. A late reply then shows
+     *     only a slow connection, such as one that is new or lost packets, and more connections are the remedy
      */
-    void recordReply(long byteCount, long replyMillis, long roundTripMillis, long precedingBytes, boolean isLimiting) {
+    void recordReply(
+            long byteCount,
+            long replyMillis,
+            long roundTripMillis,
+            long precedingBytes,
+            boolean isLimiting,
+            boolean hasSpareCapacity) {
         long serviceMillis = Math.max(0, replyMillis - roundTripMillis);
         double millisPerByte = (double) replyMillis / byteCount;
         // Such a reply waited behind no other, so if it is slow, the path has become slower.
-        boolean isNewBaseline = windowBytes <= MIN_BYTES && precedingBytes < MIN_BYTES;
+        boolean isNewBaseline = hasSpareCapacity || (windowBytes <= MIN_BYTES && precedingBytes < MIN_BYTES);
         leastServiceMillis = isNewBaseline ? serviceMillis : Math.min(leastServiceMillis, serviceMillis);
         leastMillisPerByte = isNewBaseline ? millisPerByte : Math.min(leastMillisPerByte, millisPerByte);
 
         double leastMillis = Math.max((double) (roundTripMillis + leastServiceMillis), byteCount * leastMillisPerByte);
         double targetMillis = (double) computeLateMillis(Math.round(leastMillis));
-        double growth = Math.min(targetMillis / Math.max(1, replyMillis) - 1, isLimiting ? 1 : 0);
+        double growth =
+                Math.min(hasSpareCapacity ? 1 : targetMillis / Math.max(1, replyMillis) - 1, isLimiting ? 1 : 0);
         windowBytes = Math.max((double) MIN_BYTES, windowBytes + growth * byteCount);
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.format.MemberSet;
@@ -39,6 +40,10 @@ final class SourceSelector {
             }
         }
         return source;
+    }
+
+    int getOpenCount() {
+        return Arrays.stream(openCounts).sum();
     }
 
     void recordOpened(int peer) {

@@ -97,6 +97,10 @@ public final class StateSync {
                 block -> pauses.recordCheckpointed(block.encodedPayload().length()));
     }
 
+    public void onPeerConnected(int member) {
+        scheduler.onReconnection(member);
+    }
+
     public void onTermChange() {
         blocks.onTermChange();
     }

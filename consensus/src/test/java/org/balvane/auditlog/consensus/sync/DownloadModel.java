@@ -72,6 +72,11 @@ final class DownloadModel implements RequestScheduler.Network {
         return roundTripMillis.applyAsLong(peer);
     }
 
+    @Override
+    public boolean isInboundPathIdle() {
+        return linkIdleMillis - nowMillis < 10;
+    }
+
     void addItems(int count, long byteCount) {
         for (int i = 0; i < count; i++) {
             missingBytesByItem.put(itemCount++, byteCount);

@@ -64,6 +64,28 @@ class RequestSchedulerTest {
     }
 
     @Test
+    void connectionsOfUnevenSpeedCarryFourTimesThePeakRate() {
+        DownloadModel model = new DownloadModel(44, 1000, 50);
+        SplittableRandom random = new SplittableRandom(1);
+        // As measured on new TCP connections with 2% loss.
+        model.serviceMillis = _ -> random.nextInt(10) == 0 ? 30 : random.nextInt(150, 450);
+        model.addItems(5000, BLOCK_BYTES);
+        model.runFor(2000);
+
+        assertThat(model.measureUtilization(5000) * 1000).as("Mbit/s").isGreaterThan(4 * 100);
+    }
+
+    @Test
+    void requestToAPeerThatReconnectsMovesAtOnce() {
+        DownloadModel model = createStalledModel();
+
+        model.scheduler.onReconnection(model.requests.getFirst().peer());
+        model.runFor(0);
+
+        assertThat(model.requests).hasSize(2);
+    }
+
+    @Test
     void unusedWindowDoesNotGrow() {
         DownloadModel model = new DownloadModel(44, 25, 50);
         for (int i = 0; i < 50; i++) {

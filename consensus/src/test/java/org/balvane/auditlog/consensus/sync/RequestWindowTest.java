@@ -20,10 +20,10 @@ class RequestWindowTest {
     void delayThatSizeOrDistanceExplainsIsNoQueue(
             long byteCount, long replyMillis, long roundTripMillis, int expectedDirection) {
         RequestWindow window = new RequestWindow();
-        window.recordReply(LARGE_BYTES, 100, 10, 0, true);
+        window.recordReply(LARGE_BYTES, 100, 10, 0, true, false);
         long previousBytes = window.getBytes();
 
-        window.recordReply(byteCount, replyMillis, roundTripMillis, LARGE_BYTES, true);
+        window.recordReply(byteCount, replyMillis, roundTripMillis, LARGE_BYTES, true, false);
 
         assertThat(Long.signum(window.getBytes() - previousBytes)).isEqualTo(expectedDirection);
     }
@@ -31,10 +31,10 @@ class RequestWindowTest {
     @Test
     void replyThatWaitedBehindOthersIsNoNewBaseline() {
         RequestWindow window = new RequestWindow();
-        window.recordReply(LARGE_BYTES, 100, 10, 0, true);
+        window.recordReply(LARGE_BYTES, 100, 10, 0, true, false);
         window.reset();
 
-        window.recordReply(LARGE_BYTES, 1000, 10, 9 * LARGE_BYTES, true);
+        window.recordReply(LARGE_BYTES, 1000, 10, 9 * LARGE_BYTES, true, false);
 
         assertThat(window.getBytes()).isEqualTo(RequestWindow.MIN_BYTES);
     }

@@ -23,7 +23,11 @@ final class VoteDelayScenarioTest {
         }
 
         Replica observer = scenario.shard.getNode(followers[0]).getReplica();
-        int[] delaysMillis = Arrays.stream(followers).skip(1).map(observer::getVoteDelayMillis).sorted().toArray();
+        int[] delaysMillis = Arrays.stream(followers)
+                .skip(1)
+                .map(observer::getVoteDelayMillis)
+                .sorted()
+                .toArray();
         // The threshold above which status names a member.
         int slowMillis = 2 * delaysMillis[delaysMillis.length / 2] + 50;
         assertThat(delaysMillis[0]).isPositive();
