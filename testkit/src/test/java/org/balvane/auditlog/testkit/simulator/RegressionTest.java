@@ -33,6 +33,7 @@ import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -155,8 +156,8 @@ class RegressionTest {
 
         Signer wrongKey =
                 scenario.simulation.getConsortium().getSigningKeys(follower).getFirst();
-        BlockId next = new BlockId(0, 1, unknown.height() + 1, Hash.ZERO);
-        replica.onMessage(liar, new Prepare(next, wrongKey.sign(next.getPrepareMessage(newest.origin()))));
+        BlockHeader forged = scenario.signOrphanHeader(10, newest.payload()).header();
+        replica.onMessage(liar, new Proposal(SignedHeader.sign(forged, wrongKey), Bytes.EMPTY));
         scenario.runFor(1000);
 
         assertThat(sources).hasSizeGreaterThan(2).doesNotContain(liar);
