@@ -7,7 +7,7 @@ public final class AppendException extends IOException {
     private static final long serialVersionUID = 1;
 
     public enum Reason {
-        /** The client's buffer for the shard is full. */
+        /** The client's buffer for the shard is full, or the shard is too overloaded to save the entry in time. */
         OVERLOADED,
         /** No receipt arrived within {@link ClientOptions#timeout}. */
         TIMEOUT,

@@ -51,13 +51,15 @@ final class AppendPipeline {
 
     private static final long TICK_MILLIS = 50;
     private static final long OVERLOAD_PAUSE_MILLIS = 25;
+    /** Under overload, an unsent entry is refused if its receipt would come later than this and than its caller's wait. */
+    private static final long OVERLOAD_DEADLINE_MILLIS = 2500;
 
     private final ShardContext shard;
     private final ProducerId producer;
     private final ProducerCredential credential;
     private final boolean automatic;
     private final @Nullable ProducerSealing sealing;
-    private final Semaphore bufferBytes;
+    private final AppendBuffer buffer;
     private final Queue<PendingEntry> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private volatile long nextFlushNanos = System.nanoTime();
@@ -70,12 +72,16 @@ final class AppendPipeline {
     private final AppendLink link;
     private final StallDetector stallDetector;
     private final Hedger hedger;
+    private final LagDetector lagDetector;
     private @Nullable SignedSequence sequence;
     private @Nullable CompletableFuture<ProducerState> stateQuery;
     private MemberSet rejectingMembers = MemberSet.EMPTY;
     private long firstUnexpiredSequence;
     private boolean paused;
     private boolean ticking;
+ /** The buffered bytes of the signed entries without a receipt. Any thread may read it. */
+ private volatile long signedBytes;
+
 
     /** Whether each run of bundles gets its own nonce, so that two copies of an idle process, as from a VM snapshot, sign different leaves. */
     private boolean renewsNonce;
@@ -94,10 +100,11 @@ final class AppendPipeline {
         this.producer = producer;
         this.credential = credential;
         this.automatic = start == null;
-        this.bufferBytes = new Semaphore(shard.getOptions().maxBufferedBytes(), true);
+        this.buffer = new AppendBuffer(shard.getOptions().maxBufferedBytes());
         this.link = new AppendLink(shard, this::resendAll, this::handleMessage);
         this.stallDetector = new StallDetector(shard, link);
         this.hedger = new Hedger(shard, link, window);
+ this.lagDetector = new LagDetector(shard, link);
         if (start != null) {
             startSequence(start);
         }
@@ -110,22 +117,17 @@ final class AppendPipeline {
 
     /** The caller passes the result to {@link #enqueueEntry} or {@link #releaseBuffer}. */
     PendingEntry reserveBuffer(Entry entry, long waitMillis) throws AppendException, InterruptedException {
-        PendingEntry pending = new PendingEntry(entry);
+        PendingEntry pending = new PendingEntry(entry, waitMillis);
         // Receipts free the buffer on this loop, so a completion callback that appends must not wait.
         long allowedMillis = shard.getLoop().inEventLoop() ? 0 : waitMillis;
-        if (!bufferBytes.tryAcquire(pending.getBufferedBytes(), allowedMillis, TimeUnit.MILLISECONDS)) {
-            throw new AppendException(
-                    Reason.OVERLOADED,
-                    false,
-                    "the buffer of shard " + shard.getShard() + " holds "
-                            + shard.getOptions().maxBufferedBytes() + " bytes without receipts"
-                            + link.describeLastProblem());
-        }
-        return pending;
+        if (!buffer.tryReserve(pending.getBufferedBytes(), allowedMillis)) {
+ throw createOverload();
+}
+return pending;
     }
 
     void releaseBuffer(PendingEntry pending) {
-        bufferBytes.release(pending.getBufferedBytes());
+        buffer.release(pending.getBufferedBytes());
     }
 
     CompletableFuture<SavedEntry> enqueueEntry(PendingEntry pending) {
@@ -155,7 +157,11 @@ final class AppendPipeline {
         return terminalError != null;
     }
 
-    String describeLastProblem() {
+    long getSignedBytes() {
+return signedBytes;
+}
+
+String describeLastProblem() {
         return link.describeLastProblem();
     }
 
@@ -260,20 +266,41 @@ final class AppendPipeline {
             // after it.
             long marginMillis = Math.min(2 * window.getSteadyDelayMillis(), shard.getTimeoutMillis() / 2);
             expireUnsigned(Futures.getTimeMillis() - shard.getTimeoutMillis() + marginMillis);
+refuseLateEntries();
         }
         if (renewsNonce && sequence.isEmpty()) {
             sequence.replaceNonce(ProducerStateQuery.generateNonce());
         }
         // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
-            sendRun(
-                    connection,
-                    sequence,
-                    List.of(sequence.signNext(unsigned, window.getMaxBundleBytes(), Futures.getTimeMillis())));
-        }
-    }
+ SignedBundle signed = sequence.signNext(unsigned, window.getMaxBundleBytes(), Futures.getTimeMillis());
+ addSignedBytes(signed.entries.stream().mapToLong(PendingEntry::getBufferedBytes).sum());
+ sendRun(connection, sequence, List.of(signed));
+}
+}
 
-    /** Sends the consecutive bundles of {@code run} as one. */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes it.
+private void addSignedBytes(long byteCount) {
+ signedBytes += byteCount;
+}
+
+/** Refuses the entries that the buffer took before it adapted to an overload. */
+private void refuseLateEntries() {
+ long now = Futures.getTimeMillis();
+ long minWaitMillis = OVERLOAD_DEADLINE_MILLIS - Math.min(window.getSteadyDelayMillis(), OVERLOAD_DEADLINE_MILLIS * 3 / 4);
+ while (buffer.isOverloaded() && !unsigned.isEmpty()
+   && now - unsigned.getFirst().createdMillis > Math.max(minWaitMillis, unsigned.getFirst().maxWaitMillis)) {
+  fail(unsigned.removeFirst(), createOverload());
+ }
+}
+
+private AppendException createOverload() {
+ return new AppendException(Reason.OVERLOADED, false,
+   (buffer.isOverloaded() ? "shard " + shard.getShard() + " saves entries slower than they arrive, and its buffer is limited to "
+     : "the buffer of shard " + shard.getShard() + " holds ") + buffer.getCapacityBytes() + " bytes without receipts" + link.describeLastProblem());
+}
+
+/** Sends the consecutive bundles of {@code run} as one. */
     private void sendRun(NodeConnection connection, SignedSequence current, List<SignedBundle> run) {
         long requestId = connection.send(new Request.Append(credential.certificate(), current.joinUnsaved(run)));
         for (SignedBundle signed : run) {
@@ -321,10 +348,10 @@ final class AppendPipeline {
         window.recordCheckpoint(certified.checkpoint().height());
         for (IncludedRun run : receipts.runs()) {
             current.verifyRun(run, certified);
-            long firstUnsaved = current.getFirstUnsavedSequence();
+            long previousBytes = signedBytes;
             current.drainSaved(
-                    pending -> {
-                        releaseBuffer(pending);
+                    pending -> { releaseBuffer(pending);
+addSignedBytes(-pending.getBufferedBytes());
                         stallDetector.recordSaved(
                                 pending.getBufferedBytes(),
                                 certified.checkpoint().treeSize());
@@ -332,7 +359,10 @@ final class AppendPipeline {
                         pending.future.complete(Objects.requireNonNull(pending.saved));
                     },
                     window::removeSaved);
-            if (current.getFirstUnsavedSequence() > firstUnsaved) {
+            if (signedBytes < previousBytes) {
+ if (automatic) {
+  buffer.updateCapacity(previousBytes - signedBytes, signedBytes);
+ }
                 link.recordProgress();
                 rejectingMembers = MemberSet.EMPTY;
             }
@@ -372,7 +402,8 @@ final class AppendPipeline {
             }
         }
         sequence = null;
-        stateQuery = null;
+signedBytes = 0;
+stateQuery = null;
         window.clear();
         // A new connection cannot deliver answers about the superseded bundles.
         link.disconnect();
@@ -397,7 +428,9 @@ final class AppendPipeline {
         long now = Futures.getTimeMillis();
         if (automatic) {
             expireEntries(now - shard.getTimeoutMillis());
-        }
+refuseLateEntries();
+}
+lagDetector.checkLag(window.getWaitedMillis());
         if (findStall() != null) {
             // On busy hosts a handshake takes seconds, in which the receipts often arrive.
             link.dialReplacement(this::leaveStalledNode);

@@ -161,7 +161,7 @@ public final class AuditLogClient implements AutoCloseable {
         return append(entry, options.timeout());
     }
 
-    /** Like {@link #append(Entry)}, but fails with {@code OVERLOADED} once it has waited {@code maxWait} for the buffer. */
+    /** Like {@link #append(Entry)}, but fails with {@code OVERLOADED} once it has waited {@code maxWait} for the buffer or for an overloaded shard. */
     public CompletableFuture<SavedEntry> append(Entry entry, Duration maxWait)
             throws IOException, InterruptedException {
         try {

@@ -10,6 +10,9 @@ final class PendingEntry {
     private static final int OVERHEAD_BYTES = 256;
 
     final Entry entry;
+/** How long the caller prefers waiting to a refusal. */
+final long maxWaitMillis;
+
     final long createdMillis = Futures.getTimeMillis();
     final CompletableFuture<SavedEntry> future = new CompletableFuture<>();
 
@@ -17,8 +20,8 @@ final class PendingEntry {
     @Nullable
     SavedEntry saved;
 
-    PendingEntry(Entry entry) {
-        this.entry = entry;
+    PendingEntry(Entry entry, long maxWaitMillis) { this.entry = entry;
+this.maxWaitMillis = maxWaitMillis;
     }
 
     int getBufferedBytes() {

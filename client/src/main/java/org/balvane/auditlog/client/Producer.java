@@ -72,7 +72,10 @@ public final class Producer implements AutoCloseable {
         return pipeline.describeLastProblem();
     }
 
-    /** Stops submitting and fails the entries without a receipt, which may still be saved. */
+    /** Returns the buffered bytes of the entries that are sent and have no receipt. */
+public long getSentBytes() { return pipeline.getSignedBytes(); }
+
+/** Stops submitting and fails the entries without a receipt, which may still be saved. */
     @Override
     public void close() {
         pipeline.close().join();

@@ -80,7 +80,10 @@ final class MockShard implements AutoCloseable {
     final List<Entry> entries = new CopyOnWriteArrayList<>();
     volatile ConfigurationChain chain;
     volatile long receiptDelayMillis;
-    volatile long prunedSize;
+    /** The least time between two receipts, which limits the rate of the shard. */
+volatile long receiptIntervalMillis;
+
+volatile long prunedSize;
     /** Applies to member 0 only. */
     volatile long pageDelayMillis;
 
@@ -92,6 +95,7 @@ final class MockShard implements AutoCloseable {
     private final List<ServerSocket> unresponsiveSockets = new ArrayList<>();
     private long timeMillis = 1000;
     private long window = 1;
+private long lastReceiptMillis = Long.MIN_VALUE;
     private TestCluster rotatedKeys;
     private MemoryTree tree = new MemoryTree(List.of());
 
@@ -223,7 +227,14 @@ final class MockShard implements AutoCloseable {
         network.close();
     }
 
-    private void addHeader() {
+    /** Returns the delay of the next receipt. */
+private synchronized long scheduleReceipt() {
+long now = Futures.getTimeMillis();
+lastReceiptMillis = Math.max(now, lastReceiptMillis + receiptIntervalMillis);
+return lastReceiptMillis - now;
+}
+
+private void addHeader() {
         long height = headers.size() + 1L;
         headers.add(new BlockHeader(
                 chain.getOrigin(0),
@@ -433,7 +444,7 @@ final class MockShard implements AutoCloseable {
             }
             Bytes frame = new Envelope<>(requestId, response).encode(Response.CODEC);
             long delayMillis = switch (response) {
-                case Response.Receipts _ -> receiptDelayMillis;
+                case Response.Receipts _ -> Math.max(receiptDelayMillis, scheduleReceipt());
                 case Response.Page _ when member == 0 -> pageDelayMillis;
                 default -> 0;
             };

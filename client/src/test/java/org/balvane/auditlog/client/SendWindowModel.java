@@ -121,7 +121,7 @@ final class SendWindowModel {
 
         void sendEntries() {
             for (; createdCount * 1000 / entriesPerSecond <= nowMillis; createdCount++) {
-                unsigned.addLast(new PendingEntry(ENTRY));
+                unsigned.addLast(new PendingEntry(ENTRY, 0));
             }
             long oldestSequence = unsaved.isEmpty()
                     ? createdCount - unsigned.size()

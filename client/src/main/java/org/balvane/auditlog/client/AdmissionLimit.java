@@ -1,0 +1,61 @@
+package org.balvane.auditlog.client;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Limits a queue of entries to what its shard saves in time, once entries have arrived faster than receipts for several periods
+ * in a row. Only a receipt ends a period, so an outage is one period, and neither its backlog nor a burst causes a refusal
+ * (journal/admission-by-drain-time.md). Thread-safe.
+ */
+public final class AdmissionLimit {
+    public static final long UNLIMITED = Long.MAX_VALUE;
+
+    private static final long MIN_PERIOD_MILLIS = 500;
+    private static final int OVERLOADED_PERIOD_COUNT = 3;
+    /** How long an entry may wait for the send window, which adds about as much again. */
+    private static final long MAX_DRAIN_MILLIS = 1000;
+    /** The limit ends when the unsent entries drain within this time. */
+    private static final long RECOVERED_DRAIN_MILLIS = MAX_DRAIN_MILLIS / 4;
+
+    private final LongAdder offeredBytes = new LongAdder();
+    private volatile long limitBytes = UNLIMITED;
+
+    // Guarded by this.
+    private long periodStartMillis;
+    private long savedBytes;
+    private int growingPeriodCount;
+
+    public AdmissionLimit(long nowMillis) {
+        periodStartMillis = nowMillis;
+    }
+
+    /** Counts entries whether the queue takes or refuses them. */
+    public void recordOffered(long byteCount) {
+        offeredBytes.add(byteCount);
+    }
+
+    /** Takes receipts for {@code byteCount}, after which the queue holds {@code queuedBytes}, of which {@code sentBytes} are sent. */
+    public synchronized void recordSaved(long nowMillis, long byteCount, long queuedBytes, long sentBytes) {
+        savedBytes += byteCount;
+        long periodMillis = nowMillis - periodStartMillis;
+        if (queuedBytes == 0) {
+            limitBytes = UNLIMITED;
+        }
+        if (periodMillis < MIN_PERIOD_MILLIS) {
+            return;
+        }
+        growingPeriodCount = offeredBytes.sumThenReset() > savedBytes && queuedBytes > 0 ? growingPeriodCount + 1 : 0;
+        long drainMillis = (queuedBytes - sentBytes) * periodMillis / Math.max(1, savedBytes);
+        boolean isOverloaded = limitBytes == UNLIMITED
+                ? growingPeriodCount >= OVERLOADED_PERIOD_COUNT && drainMillis > MAX_DRAIN_MILLIS
+                : drainMillis > RECOVERED_DRAIN_MILLIS;
+        limitBytes = isOverloaded ? sentBytes + savedBytes * MAX_DRAIN_MILLIS / periodMillis : UNLIMITED;
+        periodStartMillis = nowMillis;
+        savedBytes = 0;
+    }
+
+    /** Returns how many bytes the queue may hold, or {@link #UNLIMITED}. */
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+}
