@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.client.AppendException.Reason;
@@ -79,9 +78,8 @@ final class AppendPipeline {
     private long firstUnexpiredSequence;
     private boolean paused;
     private boolean ticking;
- /** The buffered bytes of the signed entries without a receipt. Any thread may read it. */
- private volatile long signedBytes;
-
+    /** The buffered bytes of the signed entries without a receipt. Any thread may read it. */
+    private volatile long signedBytes;
 
     /** Whether each run of bundles gets its own nonce, so that two copies of an idle process, as from a VM snapshot, sign different leaves. */
     private boolean renewsNonce;
@@ -104,7 +102,7 @@ final class AppendPipeline {
         this.link = new AppendLink(shard, this::resendAll, this::handleMessage);
         this.stallDetector = new StallDetector(shard, link);
         this.hedger = new Hedger(shard, link, window);
- this.lagDetector = new LagDetector(shard, link);
+        this.lagDetector = new LagDetector(shard, link);
         if (start != null) {
             startSequence(start);
         }
@@ -121,9 +119,9 @@ final class AppendPipeline {
         // Receipts free the buffer on this loop, so a completion callback that appends must not wait.
         long allowedMillis = shard.getLoop().inEventLoop() ? 0 : waitMillis;
         if (!buffer.tryReserve(pending.getBufferedBytes(), allowedMillis)) {
- throw createOverload();
-}
-return pending;
+            throw createOverload();
+        }
+        return pending;
     }
 
     void releaseBuffer(PendingEntry pending) {
@@ -158,10 +156,10 @@ return pending;
     }
 
     long getSignedBytes() {
-return signedBytes;
-}
+        return signedBytes;
+    }
 
-String describeLastProblem() {
+    String describeLastProblem() {
         return link.describeLastProblem();
     }
 
@@ -266,41 +264,51 @@ String describeLastProblem() {
             // after it.
             long marginMillis = Math.min(2 * window.getSteadyDelayMillis(), shard.getTimeoutMillis() / 2);
             expireUnsigned(Futures.getTimeMillis() - shard.getTimeoutMillis() + marginMillis);
-refuseLateEntries();
+            refuseLateEntries();
         }
         if (renewsNonce && sequence.isEmpty()) {
             sequence.replaceNonce(ProducerStateQuery.generateNonce());
         }
         // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
- SignedBundle signed = sequence.signNext(unsigned, window.getMaxBundleBytes(), Futures.getTimeMillis());
- addSignedBytes(signed.entries.stream().mapToLong(PendingEntry::getBufferedBytes).sum());
- sendRun(connection, sequence, List.of(signed));
-}
-}
+            SignedBundle signed = sequence.signNext(unsigned, window.getMaxBundleBytes(), Futures.getTimeMillis());
+            addSignedBytes(signed.entries.stream()
+                    .mapToLong(PendingEntry::getBufferedBytes)
+                    .sum());
+            sendRun(connection, sequence, List.of(signed));
+        }
+    }
 
-@SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes it.
-private void addSignedBytes(long byteCount) {
- signedBytes += byteCount;
-}
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes it.
+    private void addSignedBytes(long byteCount) {
+        signedBytes += byteCount;
+    }
 
-/** Refuses the entries that the buffer took before it adapted to an overload. */
-private void refuseLateEntries() {
- long now = Futures.getTimeMillis();
- long minWaitMillis = OVERLOAD_DEADLINE_MILLIS - Math.min(window.getSteadyDelayMillis(), OVERLOAD_DEADLINE_MILLIS * 3 / 4);
- while (buffer.isOverloaded() && !unsigned.isEmpty()
-   && now - unsigned.getFirst().createdMillis > Math.max(minWaitMillis, unsigned.getFirst().maxWaitMillis)) {
-  fail(unsigned.removeFirst(), createOverload());
- }
-}
+    /** Refuses the entries that the buffer took before it adapted to an overload. */
+    private void refuseLateEntries() {
+        long now = Futures.getTimeMillis();
+        long minWaitMillis =
+                OVERLOAD_DEADLINE_MILLIS - Math.min(window.getSteadyDelayMillis(), OVERLOAD_DEADLINE_MILLIS * 3 / 4);
+        while (buffer.isOverloaded()
+                && !unsigned.isEmpty()
+                && now - unsigned.getFirst().createdMillis
+                        > Math.max(minWaitMillis, unsigned.getFirst().maxWaitMillis)) {
+            fail(unsigned.removeFirst(), createOverload());
+        }
+    }
 
-private AppendException createOverload() {
- return new AppendException(Reason.OVERLOADED, false,
-   (buffer.isOverloaded() ? "shard " + shard.getShard() + " saves entries slower than they arrive, and its buffer is limited to "
-     : "the buffer of shard " + shard.getShard() + " holds ") + buffer.getCapacityBytes() + " bytes without receipts" + link.describeLastProblem());
-}
+    private AppendException createOverload() {
+        return new AppendException(
+                Reason.OVERLOADED,
+                false,
+                (buffer.isOverloaded()
+                                ? "shard " + shard.getShard()
+                                        + " saves entries slower than they arrive, and its buffer is limited to "
+                                : "the buffer of shard " + shard.getShard() + " holds ")
+                        + buffer.getCapacityBytes() + " bytes without receipts" + link.describeLastProblem());
+    }
 
-/** Sends the consecutive bundles of {@code run} as one. */
+    /** Sends the consecutive bundles of {@code run} as one. */
     private void sendRun(NodeConnection connection, SignedSequence current, List<SignedBundle> run) {
         long requestId = connection.send(new Request.Append(credential.certificate(), current.joinUnsaved(run)));
         for (SignedBundle signed : run) {
@@ -350,8 +358,9 @@ private AppendException createOverload() {
             current.verifyRun(run, certified);
             long previousBytes = signedBytes;
             current.drainSaved(
-                    pending -> { releaseBuffer(pending);
-addSignedBytes(-pending.getBufferedBytes());
+                    pending -> {
+                        releaseBuffer(pending);
+                        addSignedBytes(-pending.getBufferedBytes());
                         stallDetector.recordSaved(
                                 pending.getBufferedBytes(),
                                 certified.checkpoint().treeSize());
@@ -360,9 +369,9 @@ addSignedBytes(-pending.getBufferedBytes());
                     },
                     window::removeSaved);
             if (signedBytes < previousBytes) {
- if (automatic) {
-  buffer.updateCapacity(previousBytes - signedBytes, signedBytes);
- }
+                if (automatic) {
+                    buffer.updateCapacity(previousBytes - signedBytes, signedBytes);
+                }
                 link.recordProgress();
                 rejectingMembers = MemberSet.EMPTY;
             }
@@ -402,8 +411,8 @@ addSignedBytes(-pending.getBufferedBytes());
             }
         }
         sequence = null;
-signedBytes = 0;
-stateQuery = null;
+        signedBytes = 0;
+        stateQuery = null;
         window.clear();
         // A new connection cannot deliver answers about the superseded bundles.
         link.disconnect();
@@ -428,9 +437,9 @@ stateQuery = null;
         long now = Futures.getTimeMillis();
         if (automatic) {
             expireEntries(now - shard.getTimeoutMillis());
-refuseLateEntries();
-}
-lagDetector.checkLag(window.getWaitedMillis());
+            refuseLateEntries();
+        }
+        lagDetector.checkLag(window.getWaitedMillis());
         if (findStall() != null) {
             // On busy hosts a handshake takes seconds, in which the receipts often arrive.
             link.dialReplacement(this::leaveStalledNode);

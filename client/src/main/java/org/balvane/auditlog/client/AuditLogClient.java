@@ -190,6 +190,14 @@ public final class AuditLogClient implements AutoCloseable {
         return keys.getOpener().open(entry);
     }
 
+    /** Returns an index of {@code shard} before which every entry was saved before the Unix time {@code sinceMillis}. */
+    public long findFirstIndexSince(int shard, long sinceMillis)
+            throws IOException, VerificationException, InterruptedException {
+        return new TimeSearch(getShard(shard), fetchCheckpoint(shard))
+                .findRangeStart(sinceMillis)
+                .index();
+    }
+
     /** Connects to every shard ahead of time, so that the first appends are as fast as later ones. */
     public CompletableFuture<Void> prepareAppends() throws IOException {
         ProducerStream stream = getAutomaticStream();

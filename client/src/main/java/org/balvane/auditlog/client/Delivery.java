@@ -14,8 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Delivery {
     public interface Store {
-        /** Returns the bytes to store as entry {@code number}, which is published. A replay must be able to repeat them. */
+        /**
+         * Returns the bytes to store as entry {@code number}, which is published, or null if the log holds it already. A replay must be able
+         * to repeat the result.
+         */
+        @Nullable
         Entry loadEntry(long number) throws IOException, InterruptedException;
+
+        /** Takes the turn of {@link #storeReceipt} for an entry that {@link #loadEntry} has not returned. */
+        default CompletableFuture<?> skipEntry(long number) {
+            return CompletableFuture.completedFuture(null);
+        }
 
         /** Is called in order, and must not block. The entry occupies the window until the result completes. */
         CompletableFuture<?> storeReceipt(long number, SavedEntry saved);
@@ -86,10 +95,14 @@ public final class Delivery {
             try {
                 for (long number = firstNumber; number < endNumber && awaitEntry(number) && awaitRoom(); number++) {
                     Entry entry = store.loadEntry(number);
-                    trackResult(
-                            number,
-                            entry.getEncodedLength() + entryOverheadBytes,
-                            producer.appendAsStored(producer.getNextSequence(), entry));
+                    if (entry == null) {
+                        trackResult(number, entryOverheadBytes, CompletableFuture.completedFuture(null));
+                    } else {
+                        trackResult(
+                                number,
+                                entry.getEncodedLength() + entryOverheadBytes,
+                                producer.appendAsStored(producer.getNextSequence(), entry));
+                    }
                 }
             } catch (IOException | FormatException e) {
                 // No later entry may take this one's sequence number, but the earlier ones still get their receipts.
@@ -118,7 +131,7 @@ public final class Delivery {
         return failure == null;
     }
 
-    private void trackResult(long number, int byteCount, CompletableFuture<SavedEntry> result) {
+    private void trackResult(long number, int byteCount, CompletableFuture<? extends @Nullable SavedEntry> result) {
         synchronized (this) {
             sentBytes += byteCount;
             unstoredCount++;
@@ -129,9 +142,10 @@ public final class Delivery {
         // An early result runs its callback on this thread, while the client's thread may still be running that of its
         // predecessor. The chain restores the order.
         lastHandled = lastHandled.thenCompose(_ -> result.<Void>handle((saved, error) -> {
-            recordAnswer();
-            if (error == null) {
-                var _ = store.storeReceipt(number, saved).whenComplete((_, cause) -> releaseEntry(byteCount, cause));
+            // A skipped entry must not pass one that has failed.
+            if (recordAnswer(error)) {
+                var _ = (saved == null ? store.skipEntry(number) : store.storeReceipt(number, saved))
+                        .whenComplete((_, cause) -> releaseEntry(byteCount, cause));
             } else {
                 releaseEntry(byteCount, error);
             }
@@ -139,9 +153,11 @@ public final class Delivery {
         }));
     }
 
-    private synchronized void recordAnswer() {
+    /** Returns whether neither this entry nor an earlier one has failed. */
+    private synchronized boolean recordAnswer(@Nullable Throwable error) {
         unansweredCount--;
         progressNanos = System.nanoTime();
+        return error == null && failure == null;
     }
 
     private synchronized void releaseEntry(int byteCount, @Nullable Throwable error) {

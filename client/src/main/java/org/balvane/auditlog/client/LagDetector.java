@@ -1,7 +1,7 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.CertifiedHeader;
 import java.io.IOException;
+import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
@@ -56,11 +56,13 @@ final class LagDetector {
     /** A standby must not attract the producer with an invented height. */
     private boolean isCertified(NodeStatus status) {
         CertifiedHeader checkpoint = status.checkpoint();
-if (checkpoint == null) { return false; }
-try {
-var _ = shard.getVerified().verifyCurrent(checkpoint.toCertifiedCheckpoint(), shard.getShard());
-return true;
-} catch (VerificationException | UnavailableException _) {
+        if (checkpoint == null) {
+            return false;
+        }
+        try {
+            var _ = shard.getVerified().verifyCurrent(checkpoint.toCertifiedCheckpoint(), shard.getShard());
+            return true;
+        } catch (VerificationException | UnavailableException _) {
             return false;
         }
     }
@@ -72,7 +74,8 @@ return true;
             laggingSampleCount = 0;
             link.failOver(
                     NodeSelector.Failure.STALLED,
-                    new IOException("member " + active.getMember() + " is over " + MAX_LAG_MILLIS + " ms behind its shard"));
+                    new IOException(
+                            "member " + active.getMember() + " is over " + MAX_LAG_MILLIS + " ms behind its shard"));
             link.connect();
         }
     }

@@ -10,8 +10,8 @@ final class PendingEntry {
     private static final int OVERHEAD_BYTES = 256;
 
     final Entry entry;
-/** How long the caller prefers waiting to a refusal. */
-final long maxWaitMillis;
+    /** How long the caller prefers waiting to a refusal. */
+    final long maxWaitMillis;
 
     final long createdMillis = Futures.getTimeMillis();
     final CompletableFuture<SavedEntry> future = new CompletableFuture<>();
@@ -20,8 +20,9 @@ final long maxWaitMillis;
     @Nullable
     SavedEntry saved;
 
-    PendingEntry(Entry entry, long maxWaitMillis) { this.entry = entry;
-this.maxWaitMillis = maxWaitMillis;
+    PendingEntry(Entry entry, long maxWaitMillis) {
+        this.entry = entry;
+        this.maxWaitMillis = maxWaitMillis;
     }
 
     int getBufferedBytes() {

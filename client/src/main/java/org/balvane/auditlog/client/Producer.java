@@ -73,9 +73,11 @@ public final class Producer implements AutoCloseable {
     }
 
     /** Returns the buffered bytes of the entries that are sent and have no receipt. */
-public long getSentBytes() { return pipeline.getSignedBytes(); }
+    public long getSentBytes() {
+        return pipeline.getSignedBytes();
+    }
 
-/** Stops submitting and fails the entries without a receipt, which may still be saved. */
+    /** Stops submitting and fails the entries without a receipt, which may still be saved. */
     @Override
     public void close() {
         pipeline.close().join();

@@ -81,9 +81,9 @@ final class MockShard implements AutoCloseable {
     volatile ConfigurationChain chain;
     volatile long receiptDelayMillis;
     /** The least time between two receipts, which limits the rate of the shard. */
-volatile long receiptIntervalMillis;
+    volatile long receiptIntervalMillis;
 
-volatile long prunedSize;
+    volatile long prunedSize;
     /** Applies to member 0 only. */
     volatile long pageDelayMillis;
 
@@ -95,7 +95,7 @@ volatile long prunedSize;
     private final List<ServerSocket> unresponsiveSockets = new ArrayList<>();
     private long timeMillis = 1000;
     private long window = 1;
-private long lastReceiptMillis = Long.MIN_VALUE;
+    private long lastReceiptMillis = Long.MIN_VALUE;
     private TestCluster rotatedKeys;
     private MemoryTree tree = new MemoryTree(List.of());
 
@@ -228,13 +228,13 @@ private long lastReceiptMillis = Long.MIN_VALUE;
     }
 
     /** Returns the delay of the next receipt. */
-private synchronized long scheduleReceipt() {
-long now = Futures.getTimeMillis();
-lastReceiptMillis = Math.max(now, lastReceiptMillis + receiptIntervalMillis);
-return lastReceiptMillis - now;
-}
+    private synchronized long scheduleReceipt() {
+        long now = Futures.getTimeMillis();
+        lastReceiptMillis = Math.max(now, lastReceiptMillis + receiptIntervalMillis);
+        return lastReceiptMillis - now;
+    }
 
-private void addHeader() {
+    private void addHeader() {
         long height = headers.size() + 1L;
         headers.add(new BlockHeader(
                 chain.getOrigin(0),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,7 +23,8 @@ final class OverloadTest extends ClientTestBase {
         shard.receiptIntervalMillis = 40;
         List<CompletableFuture<SavedEntry>> results = new ArrayList<>();
         while (results.size() < entryCount) {
-            results.add(client.append(createEntry(results.size() + " " + "x".repeat(Limits.MAX_ENTRY_BYTES / 2)), maxWait));
+            results.add(client.append(
+                    createEntry(results.size() + " " + "x".repeat(Limits.MAX_ENTRY_BYTES / 2)), maxWait));
             Thread.sleep(10);
         }
         shard.receiptIntervalMillis = 0;
@@ -64,7 +64,10 @@ final class OverloadTest extends ClientTestBase {
     void nodeThatAdvancesButLagsIsLeft() throws Exception {
         // Each status is the previous one, so the height always rises.
         AtomicReference<NodeStatus> previous = new AtomicReference<>();
-        setLie(0, NodeStatus.class, status -> previous.compareAndSet(null, status) ? status : previous.getAndSet(status));
+        setLie(
+                0,
+                NodeStatus.class,
+                status -> previous.compareAndSet(null, status) ? status : previous.getAndSet(status));
         shard.receiptDelayMillis = 1000;
         int[] entryCount = {0};
         TestNetwork.waitUntil("another node gets a bundle", () -> {

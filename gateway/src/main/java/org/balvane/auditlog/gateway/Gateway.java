@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ClientRuntime;
@@ -28,11 +29,14 @@ import org.balvane.auditlog.gateway.store.ContinuityCheck;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.RetryScope;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.StoreContext;
+import org.balvane.auditlog.gateway.store.StoreExpiry;
 import org.balvane.auditlog.gateway.store.StoreGaps;
 import org.balvane.auditlog.gateway.store.StoreOrigin;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,23 +80,33 @@ public final class Gateway {
                 files.getDataDirectory().resolve("configurations"), List.of(client, spoolClient));
         ReceiptStore receipts = new ReceiptStore(database, configurations, supervisor);
         int shardCount = client.getShardCount();
-        ProducerStream requestStream = spoolClient.lockStream(settings.stream() + REQUEST_SPOOL);
-        ProducerStream sourceStream = spoolClient.lockStream(settings.stream() + SOURCE_SPOOL);
+        ProducerStream requestStream = spoolClient.lockStream(settings.stream());
+        ProducerStream sourceStream = spoolClient.lockStream(settings.getSourceStream());
         EarlierProducers earlierProducers = new EarlierProducers(
                 files.getDataDirectory().resolve("credentials"),
                 spoolClient,
                 Set.of(requestStream.getId(), sourceStream.getId()));
         StoreGaps storeGaps = new StoreGaps(database);
-        ContinuityCheck continuity = new ContinuityCheck(
-                database,
-                spoolClient,
-                earlierProducers,
-                storeGaps,
-                StoreOrigin.load(files.getDataDirectory(), database, settings.storeId()));
+        StoreOrigin origin = StoreOrigin.load(files.getDataDirectory(), database, settings.storeId());
+        ContinuityCheck continuity = new ContinuityCheck(database, spoolClient, earlierProducers, storeGaps, origin);
         StoreContext store = new StoreContext(database, receipts, spoolClient, earlierProducers, continuity, storeGaps);
         Spool requestSpool = new Spool(
-                store, REQUEST_SPOOL, requestStream, Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()), supervisor);
-        Spool sourceSpool = new Spool(store, SOURCE_SPOOL, sourceStream, settings.spoolBytes(), supervisor);
+                store,
+                REQUEST_SPOOL,
+                requestStream,
+                Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
+                selectRetryScope(settings, origin),
+                supervisor);
+        Spool sourceSpool =
+                new Spool(store, SOURCE_SPOOL, sourceStream, settings.spoolBytes(), RetryScope.OWN_STORE, supervisor);
+        StoreExpiry expiry = new StoreExpiry(
+                database,
+                receipts,
+                shardCount,
+                () -> Stream.concat(requestSpool.listSavedEnds().stream(), sourceSpool.listSavedEnds().stream())
+                        .toList(),
+                Duration.ofDays(settings.retentionDays()));
+        supervisor.start("expiry", expiry::expireForever);
         IntStream.range(0, shardCount)
                 .forEach(shard -> supervisor.start(
                         "continuity-" + shard,
@@ -147,6 +161,15 @@ public final class Gateway {
         Gateway gateway = new Gateway(GatewayFiles.load(settingsFile));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::drain, "shutdown"));
         gateway.supervisor.awaitFailure();
+    }
+
+    private static RetryScope selectRetryScope(GatewaySettings settings, @Nullable StoreOrigin origin) {
+        if (settings.failover() != GatewaySettings.Failover.NONE) {
+            return RetryScope.FAILOVER_PEER;
+        }
+        return settings.plaintext() || origin == null || origin.kind() == StoreOrigin.Kind.ADDITIONAL
+                ? RetryScope.OWN_STORE
+                : RetryScope.PREDECESSOR;
     }
 
     /** Answers the requests in progress, and spools what syslog senders have sent. */

@@ -23,6 +23,7 @@ import tools.jackson.core.JsonPointer;
  *
  * @param storeId names the data directory that {@code gateway init} created, so that the log shows its loss; 0 for none
  * @param stream the first of the two producer streams that the spools use; 0 selects the default
+ * @param retentionDays how long idempotency keys and receipts are kept
  * @param newlineTimeoutSeconds how long the last record of a file that does not grow waits for its newline
  */
 public record GatewaySettings(
@@ -32,6 +33,8 @@ public record GatewaySettings(
         int storeId,
         long spoolBytes,
         int stream,
+        Failover failover,
+        int retentionDays,
         boolean plaintext,
         int newlineTimeoutSeconds,
         Http http,
@@ -48,6 +51,8 @@ public record GatewaySettings(
             Map.entry("store_id", 0),
             Map.entry("spool_bytes", 4L << 30),
             Map.entry("stream", DEFAULT_STREAM),
+            Map.entry("failover", "none"),
+            Map.entry("retention_days", 30),
             Map.entry("plaintext", false),
             Map.entry("newline_timeout_seconds", 60),
             Map.entry("http", new Http("127.0.0.1", 8443, true, 16_384, 15)),
@@ -75,6 +80,16 @@ public record GatewaySettings(
 
     /** PEM files. {@code senderAuthorityFile} holds the issuers of syslog senders' certificates. */
     public record Tls(String certificateFile, String keyFile, String senderAuthorityFile) {}
+
+    /** The gateway's role in a pair that shares a credential, and the stream of HTTP requests. */
+    public enum Failover {
+        @JsonProperty("none")
+        NONE,
+        @JsonProperty("primary")
+        PRIMARY,
+        @JsonProperty("standby")
+        STANDBY
+    }
 
     public enum Permission {
         @JsonProperty("append")
@@ -141,7 +156,13 @@ public record GatewaySettings(
             stream = plaintext ? ProducerStream.FIRST_GATEWAY_STREAM : ProducerStream.FIRST_RESERVED_STREAM;
         }
         FormatException.checkRange("store_id", storeId, 0, StoreTag.MAX_BITS);
-        FormatException.checkRange("stream", stream, ProducerStream.FIRST_GATEWAY_STREAM, 0xfffe);
+        FormatException.checkRange(
+                "stream", stream, ProducerStream.FIRST_GATEWAY_STREAM, failover == Failover.STANDBY ? 0xfffd : 0xfffe);
+        FormatException.checkRange("retention_days", retentionDays, 1, 36_500);
+        if (plaintext && failover != Failover.NONE) {
+            throw new FormatException(
+                    "failover needs plaintext = false, since only a sealed entry shows which request it belongs to");
+        }
         FormatException.checkRange("newline_timeout_seconds", newlineTimeoutSeconds, 1, 86_400);
         if (spoolBytes < MIN_SPOOL_BYTES) {
             throw new FormatException("spool_bytes is " + spoolBytes + "; expected at least " + MIN_SPOOL_BYTES);
@@ -159,6 +180,11 @@ public record GatewaySettings(
             throw new FormatException(
                     table + ".fhir_base is '" + url + "'; expected a URL such as https://ehr.example.org/fhir");
         }
+    }
+
+    /** Each gateway of a pair has its own files and syslog sessions, so the standby's take a third stream. */
+    public int getSourceStream() {
+        return stream + (failover == Failover.STANDBY ? 2 : 1);
     }
 
     /** Returns whether the gateway takes records whose source does not wait for a receipt. */

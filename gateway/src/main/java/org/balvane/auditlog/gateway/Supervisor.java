@@ -1,11 +1,13 @@
 package org.balvane.auditlog.gateway;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Runs the gateway's permanent threads. If one fails, the process ends, and the next start recovers from the disk. */
@@ -30,14 +32,17 @@ public final class Supervisor {
                 });
     }
 
-    /** Starts a thread that passes everything in {@code queue} to {@code consumer}, one batch at a time. */
-    public <T> void startDraining(String threadName, BlockingQueue<T> queue, Consumer<List<T>> consumer) {
+    /** Starts a thread that passes everything in {@code queue} to {@code consumer}, in batches that start at least {@code minInterval} apart. */
+    public <T> void startDraining(
+            String threadName, BlockingQueue<T> queue, Duration minInterval, Consumer<List<T>> consumer) {
         start(threadName, () -> {
             while (true) {
                 List<T> batch = new ArrayList<>();
                 batch.add(queue.take());
+                long nextNanos = System.nanoTime() + minInterval.toNanos();
                 queue.drainTo(batch);
                 consumer.accept(batch);
+                LockSupport.parkNanos(nextNanos - System.nanoTime());
             }
         });
     }

@@ -2,6 +2,7 @@ package org.balvane.auditlog.client.seal;
 
 import java.nio.ByteBuffer;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 
 /** Turns routing keys into tags that only holders of the member's secret can compute. Thread-safe. */
@@ -43,5 +44,16 @@ public final class KeyTagger {
             tag.putInt(DIGEST_LENGTH, counter);
         }
         return Bytes.wrap(tag.array());
+    }
+
+    /** The salt covers the whole entry, so one session never encrypts two contents under one key. {@code identity} must be a hash. */
+    Bytes computeSalt(Entry entry, Bytes identity) {
+        Bytes key = new Encoder(secret.length() + identity.length())
+                .writeRaw(secret)
+                .writeRaw(identity)
+                .toBytes();
+        Bytes keyLength =
+                new Encoder(Short.BYTES).writeU16(entry.key().length()).toBytes();
+        return Primitives.computeHmac(key, keyLength, entry.key(), entry.data()).slice(0, SealedData.SALT_LENGTH);
     }
 }

@@ -76,8 +76,8 @@ record SealedData(
                 input -> WrappedKey.readFrom(input).recipientId());
     }
 
-    static Bytes seal(Bytes headerStart, Bytes sessionKey, Bytes salt, Bytes plaintext) {
-        CipherKey key = CipherKey.derive(deriveEntryKey(sessionKey, salt));
+    static Bytes seal(Bytes headerStart, Bytes entryKey, Bytes salt, Bytes plaintext) {
+        CipherKey key = CipherKey.derive(entryKey);
         Bytes header = new Encoder(headerStart.length() + SALT_LENGTH + Primitives.KEY_LENGTH)
                 .writeRaw(headerStart)
                 .writeRaw(salt)

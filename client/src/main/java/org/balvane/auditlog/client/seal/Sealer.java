@@ -49,12 +49,20 @@ public final class Sealer {
      * member. Append only what {@link SpooledSeal#bindAuthor} returns for the result.
      */
     public Entry sealForSpool(Entry entry) {
-        return sealForSpool(entry, EntryClass.classifyRecord(entry));
+        return sealForSpool(entry, EntryClass.classifyRecord(entry), null);
     }
 
-    /** Like {@link #sealForSpool(Entry)}, for a writer that has parsed the entry. A lookup may skip it if {@code entryClass} is false. */
-    public Entry sealForSpool(Entry entry, EntryClass entryClass) {
-        return requireCurrentSession().sealForSpool(entry, generateOrdinal(), entryClass);
+    /**
+     * Like {@link #sealForSpool(Entry)}, for a writer that has parsed the entry. A lookup may skip it if {@code entryClass} is false.
+     *
+     * @param identity unless null, every sealer with this tag secret gives an equal entry and identity the same {@linkplain
+     *     SpooledSeal#findSalt salt}. Whoever knows both secrets can test guesses of the content
+     */
+    public Entry sealForSpool(Entry entry, EntryClass entryClass, @Nullable Bytes identity) {
+        Bytes salt = identity == null
+                ? Primitives.generateRandom(SealedData.SALT_LENGTH)
+                : tagger.computeSalt(entry, identity);
+        return requireCurrentSession().sealForSpool(entry, salt, entryClass);
     }
 
     /** With a counter, two copies of this process would seal equal entries to the same bytes, and get one receipt. */

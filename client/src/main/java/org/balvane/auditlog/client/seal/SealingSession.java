@@ -82,15 +82,19 @@ public final class SealingSession {
         Bytes salt = Primitives.computeHmac(
                         saltKey, new Encoder(Long.BYTES).writeI64(ordinal).toBytes(), plaintext)
                 .slice(0, SealedData.SALT_LENGTH);
-        Bytes headerStart = SealedData.encodeHeaderStart(sessionHeader, entryClass, tagger.getSecretId());
-        return new Entry(tagger.computeTag(entry.key()), SealedData.seal(headerStart, sessionKey, salt, plaintext));
+        return encryptEntry(entry.key(), plaintext, salt, SealedData.deriveEntryKey(sessionKey, salt), entryClass);
     }
 
-    /** Returns the {@link SpooledSeal} of {@link #seal}. */
-    Entry sealForSpool(Entry entry, long ordinal, EntryClass entryClass) {
-        Entry sealed = seal(entry, ordinal, entryClass);
-        Bytes entryKey = SealedData.deriveEntryKey(
-                sessionKey, SealedData.parse(sealed.data()).salt());
+    private Entry encryptEntry(Bytes routingKey, Bytes plaintext, Bytes salt, Bytes entryKey, EntryClass entryClass) {
+        Bytes headerStart = SealedData.encodeHeaderStart(sessionHeader, entryClass, tagger.getSecretId());
+        return new Entry(tagger.computeTag(routingKey), SealedData.seal(headerStart, entryKey, salt, plaintext));
+    }
+
+    /** Returns a {@link SpooledSeal}. No other entry of this session may have the same {@code salt}. */
+    Entry sealForSpool(Entry entry, Bytes salt, EntryClass entryClass) {
+        Entry.checkLength(entry.data().length());
+        Bytes entryKey = SealedData.deriveEntryKey(sessionKey, salt);
+        Entry sealed = encryptEntry(entry.key(), Compression.compress(entry, authorId), salt, entryKey, entryClass);
         return SpooledSeal.encodeEntry(sealed, authorId, SealedData.deriveTransferKey(entryKey));
     }
 

@@ -4,6 +4,8 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form of a sealed entry in a queue that may outlive the membership that sealed it. It adds the entry's transfer key, which
@@ -17,7 +19,20 @@ public final class SpooledSeal {
             .writeRaw(Entry.SEALED_PREFIX)
             .toBytes();
 
+    public static final int SALT_LENGTH = SealedData.SALT_LENGTH;
+
     private SpooledSeal() {}
+
+    /** Returns the salt of {@code entry}, which is spooled or stored, or null if it is not sealed. */
+    public static @Nullable Bytes findSalt(Entry entry) {
+        Bytes data = entry.data();
+        int offset = data.startsWith(PREFIX) ? PREFIX.length() + Author.ID_LENGTH + Primitives.KEY_LENGTH : 0;
+        try {
+            return SealedData.parse(data.slice(offset, data.length() - offset)).salt();
+        } catch (FormatException _) {
+            return null;
+        }
+    }
 
     static Entry encodeEntry(Entry sealed, Bytes authorId, Bytes transferKey) {
         return new Entry(

@@ -1,6 +1,10 @@
 package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timeout;
+import io.netty.util.Timer;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -11,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -19,11 +24,14 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SpooledSeal;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.format.json.UnkeyedNotice;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.GatewayFiles;
@@ -57,6 +65,9 @@ public final class Appender {
             .filter(version -> version != ParserVersion.CURRENT)
             .toList()
             .reversed();
+
+    /** Unlike the JDK's scheduler, it wakes no thread for each request. */
+    private static final Timer TIMEOUTS = new HashedWheelTimer(new DefaultThreadFactory("timeouts", true));
 
     private final GatewayFiles files;
     private final AuditLogClient client;
@@ -96,11 +107,18 @@ public final class Appender {
                         && record.entries().size() == 1
                         && call.hasValidRoutingKey()
                 ? appendUnspooled(record.entries().getFirst()).thenApply(List::of)
-                : appendSpooled(call, List.of(record), List.of(), idempotency, version, this::awaitReceipts);
+                : appendSpooled(
+                                call,
+                                List.of(record),
+                                List.of(),
+                                idempotency,
+                                version,
+                                positions -> spool.awaitReceipts(positions, positions))
+                        .thenApply(Appender::collectReceipts);
     }
 
     /**
-     * Completes once every entry is saved, with the receipt of each record's first entry. The receipts are read from the
+     * Completes once every entry is saved, with the receipt of each record's first entry. Those of a large batch are read from the
      * disk as they are iterated.
      */
     CompletableFuture<Iterator<Receipt>> appendBatch(Call call, Batch batch, ParserVersion version) {
@@ -109,16 +127,15 @@ public final class Appender {
                 ? createNotices(batch.unkeyedRecords(), idempotency)
                 : List.of();
         return appendSpooled(
-                        call,
-                        batch.records(),
-                        notices,
-                        idempotency,
-                        version,
-                        positions -> spool.awaitStoredReceipts(positions)
-                                .thenApply(_ -> positions.subList(0, positions.size() - notices.size())))
-                .thenApply(positions -> selectFirstPositions(batch.records(), positions).stream()
-                        .map(spool::getReceipt)
-                        .iterator());
+                call,
+                batch.records(),
+                notices,
+                idempotency,
+                version,
+                positions -> spool.awaitReceipts(
+                        positions,
+                        selectFirstPositions(
+                                batch.records(), positions.subList(0, positions.size() - notices.size()))));
     }
 
     /**
@@ -170,13 +187,13 @@ public final class Appender {
     private CompletableFuture<Receipt> appendUnspooled(Entry entry) {
         long deadlineNanos = admitRequest();
         return convertFailure(
-                appendDirectly(SpooledSeal.bindAuthor(sealEntry(entry), authorId))
+                appendDirectly(SpooledSeal.bindAuthor(sealEntry(entry, null), authorId))
                         .whenComplete((_, failure) -> failures.recordResult(client.computeShard(entry.key()), failure))
                         .thenCompose(saved -> limitWait(
                                 receipts.store(saved),
                                 deadlineNanos,
                                 () -> "the entry is in the log, but the gateway's disk has not stored its receipt")),
-                UNSAFE_RETRY_ADVICE);
+                () -> UNSAFE_RETRY_ADVICE);
     }
 
     private <T> CompletableFuture<T> appendSpooled(
@@ -187,19 +204,18 @@ public final class Appender {
             ParserVersion version,
             Function<List<Position>, CompletableFuture<T>> awaitResult) {
         long deadlineNanos = admitRequest();
+        CompletableFuture<List<Position>> spooled = version == ParserVersion.CURRENT
+                ? spoolRecords(call, records, notices, idempotency)
+                : findStoredPositions(Objects.requireNonNull(idempotency), version);
         return convertFailure(
                 limitWait(
-                                version == ParserVersion.CURRENT
-                                        ? spoolRecords(call, records, notices, idempotency)
-                                        : findStoredPositions(Objects.requireNonNull(idempotency), version),
-                                deadlineNanos,
-                                () -> "the entries still wait for the gateway's disk")
-                        .thenCompose(positions -> limitWait(
-                                awaitResult.apply(positions),
-                                deadlineNanos,
-                                () -> "the entries stay spooled, and the gateway keeps sending them"
-                                        + spool.describeLastProblem(positions))),
-                describeRetry(records, idempotency));
+                        spooled.thenCompose(awaitResult),
+                        deadlineNanos,
+                        () -> spooled.state() == Future.State.SUCCESS
+                                ? "the entries stay spooled, and the gateway keeps sending them"
+                                        + spool.describeLastProblem(spooled.resultNow())
+                                : "the entries still wait for the gateway's disk"),
+                () -> describeRetry(records, idempotency));
     }
 
     /** Returns the deadline of a new request. Refuses it while the disk is stalled, since its writes would pile up. */
@@ -211,12 +227,16 @@ public final class Appender {
                 + TimeUnit.SECONDS.toNanos(files.settings().http().timeoutSeconds());
     }
 
-    private Entry sealEntry(Entry entry) {
+    /** {@code identity} is null unless the entry can be retried. */
+    private Entry sealEntry(Entry entry, @Nullable Hash identity) {
         if (files.settings().plaintext() && Entry.isSealed(entry.data())) {
             throw new FormatException(SEALED_PREFIX_PROBLEM);
         }
         try {
-            return files.sealing().apply(entry);
+            Sealer sealer = files.sealer();
+            return sealer == null || identity == null
+                    ? files.sealing().apply(entry)
+                    : sealer.sealForSpool(entry, EntryClass.classifyRecord(entry), identity.toBytes());
         } catch (UncheckedIOException e) {
             throw new HttpError(
                     HttpResponseStatus.SERVICE_UNAVAILABLE,
@@ -238,11 +258,10 @@ public final class Appender {
         return firstPositions;
     }
 
-    private CompletableFuture<List<Receipt>> awaitReceipts(List<Position> positions) {
-        List<CompletableFuture<Receipt>> results =
-                positions.stream().map(spool::awaitReceipt).toList();
-        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    private static List<Receipt> collectReceipts(Iterator<Receipt> iterator) {
+        List<Receipt> collected = new ArrayList<>(1);
+        iterator.forEachRemaining(collected::add);
+        return collected;
     }
 
     private CompletableFuture<List<Position>> findStoredPositions(Idempotency idempotency, ParserVersion version) {
@@ -292,17 +311,24 @@ public final class Appender {
         }
         call.reservation().add(copiedBytes);
         Executor executor = copiedBytes > MAX_INLINE_COPIED_BYTES ? Thread::startVirtualThread : Runnable::run;
-        return CompletableFuture.supplyAsync(() -> sealRecords(records, idempotency), executor)
+        return CompletableFuture.supplyAsync(() -> sealRecords(call, records, idempotency), executor)
                 .thenCompose(request -> spool.offer(
                         Stream.concat(Stream.of(request), notices.stream()).toList()));
     }
 
     /** A record with an id is saved once, also if requests with different idempotency keys hold it. */
-    private Spool.Group sealRecords(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
-        List<Spool.Group> entryGroups = records.stream()
-                .flatMap(record -> record.entries().stream()
-                        .map(entry -> new Spool.Group(List.of(sealEntry(entry)), record.identifyEntry(entry))))
-                .toList();
+    private Spool.Group sealRecords(Call call, List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+        Hash tokenHash = files.callers().getTokenHash(call.caller());
+        List<Spool.Group> entryGroups = new ArrayList<>(records.size());
+        for (KeyedRecord record : records) {
+            for (Entry entry : record.entries()) {
+                Idempotency ownIdentity = record.identifyEntry(entry);
+                Hash identity = ownIdentity != null
+                        ? ownIdentity.identifyEntry(tokenHash, 0)
+                        : idempotency == null ? null : idempotency.identifyEntry(tokenHash, entryGroups.size());
+                entryGroups.add(new Spool.Group(List.of(sealEntry(entry, identity)), ownIdentity));
+            }
+        }
         return new Spool.Group(List.of(), entryGroups, idempotency);
     }
 
@@ -317,13 +343,13 @@ public final class Appender {
     /** Retries of one request share {@code result}, so the timeout applies to a copy. */
     private <T> CompletableFuture<T> limitWait(
             CompletableFuture<T> result, long deadlineNanos, Supplier<String> cause) {
-        return result.copy()
-                .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure instanceof TimeoutException
-                                ? new TimeoutException("no receipt within "
-                                        + files.settings().http().timeoutSeconds() + " s; " + cause.get())
-                                : failure));
+        CompletableFuture<T> limited = result.copy();
+        Timeout timeout = TIMEOUTS.newTimeout(
+                _ -> limited.completeExceptionally(new TimeoutException(
+                        "no receipt within " + files.settings().http().timeoutSeconds() + " s; " + cause.get())),
+                deadlineNanos - System.nanoTime(),
+                TimeUnit.NANOSECONDS);
+        return limited.whenComplete((_, _) -> timeout.cancel());
     }
 
     private static @Nullable Idempotency computeIdempotency(Call call, List<KeyedRecord> records) {
@@ -342,8 +368,9 @@ public final class Appender {
                 routingKeys.toBytes());
     }
 
-    private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> result, String retryAdvice) {
+    private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> result, Supplier<String> adviceSupplier) {
         return result.exceptionally(failure -> {
+            String retryAdvice = adviceSupplier.get();
             throw switch (HttpError.unwrap(failure)) {
                 case SpoolRefusal e ->
                     new HttpError(

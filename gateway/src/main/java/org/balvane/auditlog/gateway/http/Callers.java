@@ -29,6 +29,7 @@ public final class Callers {
     private final Map<Hash, GatewaySettings.Caller> callersByTokenHash = new HashMap<>();
 
     private final Map<String, @Nullable String> fhirServersByName = new HashMap<>();
+    private final Map<String, Hash> tokenHashesByName = new HashMap<>();
 
     public Callers(Path settingsFile, List<GatewaySettings.Caller> callers) throws IOException {
         for (GatewaySettings.Caller caller : callers) {
@@ -41,6 +42,7 @@ public final class Callers {
             if (callersByTokenHash.put(Hash.compute(Bytes.fromUtf8(token)), caller) != null) {
                 throw new FormatException(file + ": another caller has the same token");
             }
+            tokenHashesByName.put(caller.name(), Hash.compute(Bytes.fromUtf8(token)));
             fhirServersByName.put(caller.name(), PatientId.normalizeServer(caller.fhirBase()));
         }
     }
@@ -49,6 +51,11 @@ public final class Callers {
     @Nullable
     String findFhirServer(String name) {
         return fhirServersByName.get(name);
+    }
+
+    /** Returns a secret that every gateway of the caller {@code name} has, or zero if that has no token. */
+    Hash getTokenHash(String name) {
+        return tokenHashesByName.getOrDefault(name, Hash.ZERO);
     }
 
     /** Returns the name of the caller, who has one of {@code permissions}. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entries the record under each of its routing keys, before sealing
  * @param hashedEntry stands for the record in the hash that is stored with an {@code Idempotency-Key}. Those hashes
- *     never expire, so it must not change when the gateway learns to find more keys in a record
+ *     outlast an upgrade, so it must not change when the gateway learns to find more keys in a record
  * @param identity identifies the record across requests, or null
  */
 record KeyedRecord(

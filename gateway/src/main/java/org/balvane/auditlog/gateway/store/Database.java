@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Domain;
-import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
@@ -36,6 +35,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
@@ -69,6 +69,12 @@ public final class Database implements AutoCloseable {
 
     private static final int MAX_OPEN_FILE_COUNT = 512;
     private static final int BLOOM_BITS_PER_KEY = 10;
+    /** A lookup probes each sorted run of {@link Table#REQUESTS}; with fewer, compactions rewrite each key more often. */
+    private static final int MAX_REQUEST_RUN_COUNT = 10;
+
+    /** In layout 1, which has no such field, each row has one entry or receipt. Its rows are valid here, but its readers must refuse these. */
+    private static final int LAYOUT_VERSION = 2;
+
     private static final Bytes IDENTITY_KEY = Bytes.fromUtf8("identity");
     private static final Bytes SYNC_COUNT_KEY = Bytes.fromUtf8("sync-count");
 
@@ -76,15 +82,15 @@ public final class Database implements AutoCloseable {
     enum Table {
         /** The format version, the cluster, the sync count, and the progress of each {@link ShardQueue}. */
         DEFAULT,
-        /** By position: sealed entries without a receipt. */
+        /** By position: sealed entries without a receipt; see {@link SpoolRows}. */
         SPOOL,
-        /** By position: the log index of each entry that left the spool. */
+        /** The log indexes of consecutive entries that left the spool, by the position of the last. */
         INDEXES,
-        /** By shard and index. */
+        /** By shard and index; see {@link ReceiptRow}. */
         RECEIPTS,
         /** By shard and height. */
         CHECKPOINTS,
-        /** By the hash of a caller and an idempotency key: the request's hash and its positions. */
+        /** By the hash of a caller and an idempotency key: the request's hash and its positions. Also the {@link ForeignEntries}, by salt. */
         REQUESTS,
         /** By source and file: how far it is in the spool. */
         CURSORS
@@ -93,19 +99,24 @@ public final class Database implements AutoCloseable {
     /** Collects the changes of one {@link #write}. */
     final class Batch {
         private final WriteBatch changes;
-        private final Map<Bytes, Encodable> lastValues = new HashMap<>();
+        private final Map<Object, Runnable> lastActions = new LinkedHashMap<>();
 
         private Batch(WriteBatch changes) {
             this.changes = changes;
         }
 
         void put(Table table, Bytes key, Bytes value) {
-            run(() -> changes.put(getHandle(table), key.toByteArray(), value.toByteArray()));
+            byte[] array = value.length() == value.array().length ? value.array() : value.toByteArray();
+            run(() -> changes.put(getHandle(table), key.toByteArray(), array));
         }
 
-        /** Like {@link #put} into {@link Table#DEFAULT}, for a key that one batch overwrites many times. */
-        void putLast(Bytes key, Encodable value) {
-            lastValues.put(key, value);
+        void putNumber(Bytes key, long number) {
+            put(Table.DEFAULT, key, new Encoder(Long.BYTES).writeI64(number).toBytes());
+        }
+
+        /** Runs {@code action} once all other changes are collected, so that {@code owner} can join its changes into few rows. */
+        void runLast(Object owner, Runnable action) {
+            lastActions.put(owner, action);
         }
 
         void delete(Table table, Bytes key) {
@@ -115,6 +126,8 @@ public final class Database implements AutoCloseable {
             run(() -> changes.delete(getHandle(table), key.toByteArray()));
         }
     }
+
+    record Row(Bytes key, Bytes value) {}
 
     private interface Operation {
         void run() throws RocksDBException, IOException;
@@ -169,10 +182,11 @@ public final class Database implements AutoCloseable {
         // The recovery has flushed what it replayed, so this count is durable.
         run(() -> syncCount = readSyncCount(rocks));
         syncCountFile = new SyncCountFile(countFile, syncCount);
-        Bytes identity =
+        Bytes cluster =
                 new Encoder().writeU8(Domain.FORMAT_VERSION).write(genesisHash).toBytes();
+        Bytes identity = new Encoder().writeRaw(cluster).writeU8(LAYOUT_VERSION).toBytes();
         Bytes stored = find(Table.DEFAULT, IDENTITY_KEY);
-        if (stored == null) {
+        if (stored == null || stored.equals(cluster)) {
             write(batch -> batch.put(Table.DEFAULT, IDENTITY_KEY, identity));
             sync();
         } else if (!stored.equals(identity)) {
@@ -238,6 +252,41 @@ public final class Database implements AutoCloseable {
         return value;
     }
 
+    /** Returns the result of {@link Batch#putNumber}, or 0. */
+    long findNumber(Bytes key) {
+        Bytes value = find(Table.DEFAULT, key);
+        return value == null ? 0 : Decoder.decode(value, Decoder::readU64);
+    }
+
+    /** Returns the first row from {@code key} on, or null. */
+    @Nullable
+    Row findCeiling(Table table, Bytes key) {
+        return seekRow(table, rows -> rows.seek(key.toByteArray()));
+    }
+
+    /** Returns the last row up to {@code key}, or null. */
+    @Nullable
+    Row findFloor(Table table, Bytes key) {
+        return seekRow(table, rows -> rows.seekForPrev(key.toByteArray()));
+    }
+
+    private @Nullable Row seekRow(Table table, Consumer<RocksIterator> seek) {
+        try (RocksIterator rows = rocks.newIterator(getHandle(table))) {
+            seek.accept(rows);
+            run(rows::status);
+            return rows.isValid() ? new Row(Bytes.wrap(rows.key()), Bytes.wrap(rows.value())) : null;
+        }
+    }
+
+    /** Deletes the rows from {@code firstKey} to {@code endKey}, exclusive, and frees their space. */
+    void deleteRange(Table table, Bytes firstKey, Bytes endKey) {
+        if (!firstKey.equals(endKey)) {
+            write(batch -> run(
+                    () -> batch.changes.deleteRange(getHandle(table), firstKey.toByteArray(), endKey.toByteArray())));
+            run(() -> rocks.compactRange(getHandle(table), firstKey.toByteArray(), endKey.toByteArray()));
+        }
+    }
+
     /** Passes the keys and values from {@code firstKey} on to {@code visitor}, until it returns false. */
     void scan(Table table, Bytes firstKey, BiPredicate<Bytes, Bytes> visitor) {
         try (RocksIterator rows = rocks.newIterator(getHandle(table))) {
@@ -255,7 +304,7 @@ public final class Database implements AutoCloseable {
         try (WriteBatch changes = new WriteBatch()) {
             Batch batch = new Batch(changes);
             builder.accept(batch);
-            batch.lastValues.forEach((key, value) -> batch.put(Table.DEFAULT, key, value.encode()));
+            batch.lastActions.values().forEach(Runnable::run);
             runTimed(() -> rocks.write(writeOptions, changes));
         }
     }
@@ -417,22 +466,35 @@ public final class Database implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
     }
 
-    private RocksDB openTables(boolean isNew) throws IOException {
-        ColumnFamilyOptions tableOptions = new ColumnFamilyOptions()
+    /** Sealed entries and hashes do not compress. */
+    private static ColumnFamilyOptions createTableOptions(Table table, LRUCache cache) {
+        ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setWriteBufferSize(WRITE_BUFFER_BYTES)
                 .setMaxWriteBufferNumber(4)
-                // Almost every lookup of an idempotency key misses.
-                .setMemtableWholeKeyFiltering(true)
-                .setMemtablePrefixBloomSizeRatio(0.02)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockSize(32 * 1024)
-                        .setBlockCache(new LRUCache(BLOCK_CACHE_BYTES))
-                        .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY)));
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                // Each flush writes a small file of every table, and every few of those are merged with the whole first
+                // level.
+                .setMaxBytesForLevelBase(WRITE_BUFFER_BYTES);
+        BlockBasedTableConfig format =
+                new BlockBasedTableConfig().setBlockSize(32 * 1024).setBlockCache(cache);
+        if (table == Table.REQUESTS) {
+            // The keys are random, and almost every lookup misses.
+            options.setCompactionStyle(CompactionStyle.UNIVERSAL)
+                    .setLevel0FileNumCompactionTrigger(MAX_REQUEST_RUN_COUNT)
+                    .setMemtableWholeKeyFiltering(true)
+                    .setMemtablePrefixBloomSizeRatio(0.02);
+            format.setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY));
+        }
+        return options.setTableFormatConfig(format);
+    }
+
+    private RocksDB openTables(boolean isNew) throws IOException {
+        LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
         DBOptions options = createOptions().setCreateIfMissing(isNew).setCreateMissingColumnFamilies(true);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Table.values())
                 .map(table -> new ColumnFamilyDescriptor(
-                        Bytes.fromUtf8(table.name().toLowerCase(Locale.ROOT)).toByteArray(), tableOptions))
+                        Bytes.fromUtf8(table.name().toLowerCase(Locale.ROOT)).toByteArray(),
+                        createTableOptions(table, cache)))
                 .toList();
         List<ColumnFamilyHandle> opened = new ArrayList<>();
         try {

@@ -34,6 +34,16 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
                 new Encoder().writeString("").writeString("key").write(keyHash).write(Hash.compute(routingKey)));
     }
 
+    /** Returns what identifies entry {@code ordinal} of this request or record at every gateway that knows the caller's {@code secret}. */
+    public Hash identifyEntry(Hash secret, int ordinal) {
+        return Hash.compute(new Encoder(3 * Hash.LENGTH + Integer.BYTES)
+                .write(secret)
+                .write(keyHash)
+                .write(contentHash)
+                .writeU32(ordinal)
+                .toBytes());
+    }
+
     /** Matches only a request that release 0.2.0 stored. */
     public Idempotency withOnlyEarlierHash() {
         return new Idempotency(keyHash, earlierContentHash, earlierContentHash);

@@ -10,6 +10,11 @@ public record Position(int spool, int shard, long number) implements Encodable {
         return new Position(decoder.readU8(), decoder.readU16(), decoder.readU64());
     }
 
+    /** Returns another position of the same queue. */
+    Position withNumber(long otherNumber) {
+        return new Position(spool, shard, otherNumber);
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.writeU8(spool).writeU16(shard).writeI64(number);

@@ -67,7 +67,7 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
                 .toBytes();
     }
 
-    private static Bytes encodeKey(String name, int spool, int shard) {
+    static Bytes encodeKey(String name, int spool, int shard) {
         return new Encoder(16).writeString(name).writeU8(spool).writeU16(shard).toBytes();
     }
 
@@ -76,7 +76,7 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
     }
 
     void putInto(Database.Batch batch) {
-        batch.putLast(encodeKey(KEY_NAME, next.spool(), next.shard()), this);
+        batch.put(Table.DEFAULT, encodeKey(KEY_NAME, next.spool(), next.shard()), encode());
     }
 
     @Override

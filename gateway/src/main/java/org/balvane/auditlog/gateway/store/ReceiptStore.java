@@ -1,30 +1,35 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.Leaf;
-import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.balvane.auditlog.gateway.store.Database.Table;
 import org.jspecify.annotations.Nullable;
 
-/** The receipt of every entry that this gateway has appended. Receipts share their checkpoints. Thread-safe. */
+/** The receipt of every entry that this gateway has appended, until {@link StoreExpiry} deletes it. Receipts share their checkpoints. Thread-safe. */
 public final class ReceiptStore {
     private static final int WRITER_COUNT = 4;
+    /** The receipts of one checkpoint arrive within about this time, and should share a sync. */
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(1);
 
     /** The callers bound the queues: each holds a memory reservation until {@code result} completes. */
     private record Item(
@@ -44,7 +49,7 @@ public final class ReceiptStore {
         this.database = database;
         while (queues.size() < WRITER_COUNT) {
             queues.add(new LinkedBlockingQueue<>());
-            supervisor.startDraining("receipts-" + queues.size(), queues.getLast(), this::writeItems);
+            supervisor.startDraining("receipts-" + queues.size(), queues.getLast(), WRITE_INTERVAL, this::writeItems);
         }
     }
 
@@ -65,22 +70,79 @@ public final class ReceiptStore {
     }
 
     public @Nullable Receipt find(int shard, long index) {
-        Bytes value = database.find(Table.RECEIPTS, encodeKey(shard, index));
-        return value == null ? null : decodeReceipt(shard, index, value);
+        return selectReceipt(findRow(shard, index), index);
     }
 
     /** Returns the first {@code maxCount} receipts of {@code shard} from {@code firstIndex} on. */
     public List<Receipt> list(int shard, long firstIndex, int maxCount) {
-        List<Receipt> receipts = new ArrayList<>();
-        database.scan(Table.RECEIPTS, encodeKey(shard, firstIndex), (key, value) -> {
-            Decoder decoder = new Decoder(key);
-            if (decoder.readU16() != shard) {
-                return false;
+        NavigableMap<Long, Receipt> receipts = new TreeMap<>();
+        scanRows(shard, firstIndex, row -> {
+            row.stream()
+                    .filter(receipt -> receipt.index() >= firstIndex)
+                    .forEach(receipt -> receipts.put(receipt.index(), receipt));
+            while (receipts.size() > maxCount) {
+                receipts.pollLastEntry();
             }
-            receipts.add(decodeReceipt(shard, decoder.readU64(), value));
-            return receipts.size() < maxCount;
+            return receipts.size() < maxCount || mayPrecede(row, receipts.lastKey());
         });
-        return receipts;
+        return List.copyOf(receipts.values());
+    }
+
+    /** Returns the row that has the receipt of {@code index}, or an empty list. */
+    List<Receipt> findRow(int shard, long index) {
+        List<Receipt> found = new ArrayList<>();
+        scanRows(shard, index, row -> selectReceipt(row, index) == null ? mayPrecede(row, index) : !found.addAll(row));
+        return found;
+    }
+
+    static @Nullable Receipt selectReceipt(List<Receipt> row, long index) {
+        for (Receipt receipt : row) {
+            if (receipt.index() == index) {
+                return receipt;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the highest index of {@code shard} that has a receipt, or 0. */
+    long findLastIndex(int shard) {
+        Database.Row row = database.findFloor(Table.RECEIPTS, encodeKey(shard, Long.MAX_VALUE));
+        return row == null ? 0 : Math.max(0, decodeNumber(shard, row.key()));
+    }
+
+    /** Deletes the rows that end before {@code index}, and the checkpoints that no other row can need. */
+    void deleteBefore(int shard, long index) {
+        database.deleteRange(Table.RECEIPTS, encodeKey(shard, 0), encodeKey(shard, index));
+        long[] endHeight = {0};
+        database.scan(Table.CHECKPOINTS, encodeKey(shard, 0), (key, value) -> {
+            long height = decodeNumber(shard, key);
+            boolean isUnused = height >= 0
+                    && Decoder.decode(value, CertifiedCheckpoint::readFrom)
+                                    .checkpoint()
+                                    .treeSize()
+                            <= index;
+            endHeight[0] = isUnused ? height + 1 : endHeight[0];
+            return isUnused;
+        });
+        database.deleteRange(Table.CHECKPOINTS, encodeKey(shard, 0), encodeKey(shard, endHeight[0]));
+    }
+
+    /** Returns whether a row after {@code row} may have {@code index}, since the rows of several producers can interleave. */
+    private static boolean mayPrecede(List<Receipt> row, long index) {
+        return row.getLast().index() - index < ReceiptRow.MAX_INDEX_SPAN;
+    }
+
+    /** Passes the rows that end at or after {@code firstIndex} to {@code visitor}, until it returns false. */
+    private void scanRows(int shard, long firstIndex, Predicate<List<Receipt>> visitor) {
+        Map<Long, CertifiedCheckpoint> checkpoints = new HashMap<>();
+        database.scan(Table.RECEIPTS, encodeKey(shard, firstIndex), (key, value) -> {
+            long lastIndex = decodeNumber(shard, key);
+            return lastIndex >= 0
+                    && visitor.test(ReceiptRow.decodeReceipts(
+                            lastIndex,
+                            value,
+                            height -> checkpoints.computeIfAbsent(height, _ -> readCheckpoint(shard, height))));
+        });
     }
 
     private void writeItems(List<Item> items) {
@@ -88,7 +150,16 @@ public final class ReceiptStore {
                 items.stream().map(item -> item.receipt().get()).toList();
         configurations.saveNewEpochs();
         database.write(batch -> {
-            receipts.forEach(receipt -> putReceipt(batch, receipt));
+            Map<Integer, List<Receipt>> rowsByShard = new HashMap<>();
+            for (Receipt receipt : receipts) {
+                List<Receipt> row = rowsByShard.computeIfAbsent(receipt.getShard(), _ -> new ArrayList<>());
+                if (!row.isEmpty() && !ReceiptRow.canAppend(row, receipt)) {
+                    putRow(batch, row);
+                    row.clear();
+                }
+                row.add(receipt);
+            }
+            rowsByShard.values().forEach(row -> putRow(batch, row));
             items.forEach(item -> item.changes().accept(batch));
         });
         database.sync();
@@ -98,7 +169,8 @@ public final class ReceiptStore {
         }
     }
 
-    private void putReceipt(Database.Batch batch, Receipt receipt) {
+    private void putRow(Database.Batch batch, List<Receipt> row) {
+        Receipt receipt = row.getLast();
         int shard = receipt.getShard();
         long height = receipt.certified().checkpoint().height();
         if (!receipt.certified().equals(lastCheckpoints.put(shard, receipt.certified()))) {
@@ -107,29 +179,21 @@ public final class ReceiptStore {
                     encodeKey(shard, height),
                     receipt.certified().encode());
         }
-        batch.put(
-                Table.RECEIPTS,
-                encodeKey(shard, receipt.index()),
-                new Encoder(1024)
-                        .writeI64(height)
-                        .write(receipt.leaf())
-                        .writeList(receipt.proof())
-                        .toBytes());
+        batch.put(Table.RECEIPTS, encodeKey(shard, receipt.index()), ReceiptRow.encodeReceipts(row));
     }
 
-    private Receipt decodeReceipt(int shard, long index, Bytes value) {
-        Decoder decoder = new Decoder(value);
-        long height = decoder.readU64();
-        CertifiedCheckpoint certified = lastCheckpoints.get(shard);
-        if (certified == null || certified.checkpoint().height() != height) {
-            certified = Decoder.decode(
-                    database.get(Table.CHECKPOINTS, encodeKey(shard, height)), CertifiedCheckpoint::readFrom);
-        }
-        return new Receipt(
-                index,
-                Leaf.readFrom(decoder),
-                decoder.readList("proof hash", MerkleProofs.MAX_PROOF_LENGTH, Decoder::readHash),
-                certified);
+    private CertifiedCheckpoint readCheckpoint(int shard, long height) {
+        CertifiedCheckpoint last = lastCheckpoints.get(shard);
+        return last != null && last.checkpoint().height() == height
+                ? last
+                : Decoder.decode(
+                        database.get(Table.CHECKPOINTS, encodeKey(shard, height)), CertifiedCheckpoint::readFrom);
+    }
+
+    /** Returns the number in a result of {@link #encodeKey}, or -1 if that is of another shard. */
+    private static long decodeNumber(int shard, Bytes key) {
+        Decoder decoder = new Decoder(key);
+        return decoder.readU16() == shard ? decoder.readU64() : -1;
     }
 
     private static Bytes encodeKey(int shard, long number) {

@@ -17,6 +17,8 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.gateway.store.SpoolRows.SpooledEntry;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +31,12 @@ import org.slf4j.LoggerFactory;
  * @param numberedEnd the end of the entries that the numbering covers
  */
 record SavedEntryRecovery(
-        StoreContext context, ProducerStream stream, ShardQueue queue, Bytes authorId, long numberedEnd) {
+        StoreContext context,
+        ProducerStream stream,
+        ShardQueue queue,
+        ForeignEntries foreignEntries,
+        Bytes authorId,
+        long numberedEnd) {
     private static final Logger LOG = LoggerFactory.getLogger(SavedEntryRecovery.class);
 
     /** Returns false, after requesting a gap entry, if the log has left the queue's numbering at an entry that is pruned. */
@@ -65,6 +72,7 @@ record SavedEntryRecovery(
 
     /** Returns false unless {@code saved} is the first entry of the queue. */
     private boolean recoverReceipt(LogEntry saved) {
+        removeForeignEntries();
         Progress first = getProgress();
         long number = first.next().number();
         if (number == numberedEnd
@@ -73,11 +81,25 @@ record SavedEntryRecovery(
         }
         queue.storeReceipt(
                         Progress.createAfter(first.next(), saved.getLeaf()),
-                        queue.readEntry(number).getEncodedLength(),
+                        queue.readEntry(number),
                         saved.getIndex(),
                         saved::getReceipt)
                 .join();
         return true;
+    }
+
+    /** Removes the first entries while another gateway has saved them, since those took no sequence number. */
+    private void removeForeignEntries() {
+        for (Progress first = getProgress(); first.next().number() < numberedEnd; first = getProgress()) {
+            SpooledEntry spooled = queue.readEntry(first.next().number());
+            Receipt receipt = foreignEntries.findReceipt(spooled.entry());
+            if (receipt == null) {
+                return;
+            }
+            Progress after =
+                    new Progress(queue.getPosition(first.next().number() + 1), first.producer(), first.state());
+            queue.storeReceipt(after, spooled, receipt.index(), () -> receipt).join();
+        }
     }
 
     /** Returns the leaves of the first entries of the queue that lead to {@code end}, or null if none do. */
@@ -92,7 +114,7 @@ record SavedEntryRecovery(
     }
 
     private Leaf createLeaf(long number, ProducerId producer, ProducerState state) {
-        Entry entry = SpooledSeal.bindAuthor(queue.readEntry(number), authorId);
+        Entry entry = SpooledSeal.bindAuthor(queue.readEntry(number).entry(), authorId);
         return new Leaf(producer, state.nextSequence(), state.lastLeafHash(), Hash.compute(entry.data()), entry.key());
     }
 

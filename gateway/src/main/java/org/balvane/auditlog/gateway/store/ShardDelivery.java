@@ -2,10 +2,10 @@ package org.balvane.auditlog.gateway.store;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -23,7 +23,9 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.store.Database.Table;
+import org.balvane.auditlog.gateway.store.SpoolRows.SpooledEntry;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +37,14 @@ import org.slf4j.LoggerFactory;
 final class ShardDelivery implements Delivery.Store {
     private static final Logger LOG = LoggerFactory.getLogger(ShardDelivery.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    static final int ENTRY_OVERHEAD_BYTES = 256;
     /** With {@link #ENTRY_OVERHEAD_BYTES}, this keeps the client's buffer from ever filling. */
     private static final int MAX_SENT_BYTES =
             ClientOptions.DEFAULT.maxBufferedBytes() - Limits.MAX_SUBMITTED_BUNDLE_BYTES;
+
+    /** {@code foreignReceipt} is null unless another gateway has saved the entry. */
+    private record LoadedEntry(
+            SpooledEntry spooled, @Nullable Receipt foreignReceipt) {}
 
     private final StoreContext context;
     private final Database database;
@@ -49,8 +55,12 @@ final class ShardDelivery implements Delivery.Store {
     private final int shard;
     private final Bytes currentAuthorId;
     private final Delivery delivery;
-    /** By number, the bytes that each sent entry takes in the spool. */
-    private final Map<Long, Integer> sentLengths = new ConcurrentHashMap<>();
+    private final RetryScope scope;
+    private final ForeignEntries foreignEntries;
+    /** In order, the entries of the current range that have no result yet. */
+    private final Queue<LoadedEntry> loadedEntries = new ConcurrentLinkedQueue<>();
+    /** The progress after the last result of the current range. */
+    private volatile @Nullable Progress rangeProgress;
 
     /**
      * The end of the entries that an earlier process may have sent. Later ones get a new session nonce, because a copy of
@@ -72,7 +82,9 @@ final class ShardDelivery implements Delivery.Store {
 
     private volatile @Nullable Producer activeProducer;
 
-    ShardDelivery(StoreContext context, ProducerStream stream, ShardQueue queue) {
+    ShardDelivery(StoreContext context, ProducerStream stream, ShardQueue queue, RetryScope scope) {
+        this.scope = scope;
+        foreignEntries = new ForeignEntries(context, stream, queue, scope);
         this.context = context;
         this.database = context.database();
         this.client = context.client();
@@ -122,19 +134,34 @@ final class ShardDelivery implements Delivery.Store {
     }
 
     @Override
-    public Entry loadEntry(long number) {
-        Entry spooled = queue.readEntry(number);
-        sentLengths.put(number, spooled.getEncodedLength());
-        return SpooledSeal.bindAuthor(spooled, numberingAuthorId);
+    public @Nullable Entry loadEntry(long number) throws IOException, InterruptedException {
+        if (number == 0) {
+            foreignEntries.importPredecessors();
+        }
+        SpooledEntry spooled = queue.readEntry(number);
+        Receipt foreignReceipt = foreignEntries.findReceipt(spooled.entry());
+        loadedEntries.add(new LoadedEntry(spooled, foreignReceipt));
+        return foreignReceipt == null ? SpooledSeal.bindAuthor(spooled.entry(), numberingAuthorId) : null;
     }
 
     @Override
     public CompletableFuture<?> storeReceipt(long number, SavedEntry saved) {
-        return queue.storeReceipt(
-                new Progress(queue.getPosition(number + 1), saved.getProducer(), saved.getProducerState()),
-                Objects.requireNonNull(sentLengths.remove(number)),
-                saved.getIndex(),
-                saved::getReceipt);
+        Progress after = new Progress(queue.getPosition(number + 1), saved.getProducer(), saved.getProducerState());
+        rangeProgress = after;
+        return queue.storeReceipt(after, loadedEntries.remove().spooled(), saved.getIndex(), saved::getReceipt);
+    }
+
+    @Override
+    public CompletableFuture<?> skipEntry(long number) {
+        LoadedEntry loaded = loadedEntries.remove();
+        Receipt receipt = Objects.requireNonNull(loaded.foreignReceipt());
+        Progress before = Objects.requireNonNull(rangeProgress);
+        Progress after = new Progress(queue.getPosition(number + 1), before.producer(), before.state());
+        return queue.storeReceipt(after, loaded.spooled(), receipt.index(), () -> receipt);
+    }
+
+    ForeignEntries getForeignEntries() {
+        return foreignEntries;
     }
 
     void deliverForever() throws InterruptedException {
@@ -155,6 +182,10 @@ final class ShardDelivery implements Delivery.Store {
             }
             // A conflict proves that no remaining entry can be included under its number, so new numbers are safe.
             isSuperseded |= hasReason(problem, AppendException.Reason.CONFLICT);
+            if (scope == RetryScope.FAILOVER_PEER && hasReason(problem, AppendException.Reason.CONFLICT)) {
+                LOG.info("Shard {}: taking over producer {} from the failover peer", shard, stream.getId());
+                continue;
+            }
             if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.REJECTED) {
                 queue.recordRejection(new DeliveryRejection(shard, error.getDetail()));
             }
@@ -220,6 +251,7 @@ final class ShardDelivery implements Delivery.Store {
                         context,
                         stream,
                         queue,
+                        foreignEntries,
                         numberingAuthorId,
                         hasOwnNumbering ? queue.getDurableEnd() : recoveredEnd)
                 .removeSavedEntries();
@@ -299,7 +331,13 @@ final class ShardDelivery implements Delivery.Store {
         long nonce = tag.generateNonce();
         ProducerState state = stream.fetchSessionStart(shard, nonce).get();
         try {
-            context.continuity().checkOwnProducer(shard, stored, stream.getId(), state);
+            if (scope != RetryScope.FAILOVER_PEER) {
+                context.continuity().checkOwnProducer(shard, stored, stream.getId(), state);
+            } else if (stored == null
+                    ? state.nextSequence() > 0
+                    : !stored.state().equalsIgnoringNonce(state)) {
+                foreignEntries.importPeer();
+            }
         } catch (IOException | VerificationException e) {
             throw new ExecutionException(e);
         }
@@ -346,12 +384,14 @@ final class ShardDelivery implements Delivery.Store {
             throws InterruptedException {
         Producer producer = source.openProducer(shard, start.state());
         activeProducer = producer;
+        rangeProgress = start;
         try {
+            queue.setSentBytes(producer::getSentBytes);
             queue.setProblem(producer::describeLastProblem);
             return delivery.deliverRange(producer, start.next().number(), endNumber);
         } finally {
             activeProducer = null;
-            sentLengths.clear();
+            loadedEntries.clear();
         }
     }
 }

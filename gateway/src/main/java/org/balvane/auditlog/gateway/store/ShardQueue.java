@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.client.AdmissionLimit;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Leaf;
@@ -19,6 +21,7 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.store.Database.Table;
+import org.balvane.auditlog.gateway.store.SpoolRows.SpooledEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +34,17 @@ final class ShardQueue {
     private final int spool;
     private final int shard;
     private final IntConsumer onBytesFreed;
-    private final long recoveredByteCount;
+    private final SpoolRows rows;
+    private final Bytes appendedEndKey;
     private final MissingReceipts missingReceipts;
 
-    /** Used by the spool's writer thread only. */
-    private long assignedEnd;
+    private final AdmissionLimit admission = new AdmissionLimit(getTimeMillis());
+    /** As the client counts them. */
+    private final AtomicLong queuedBytes = new AtomicLong();
+    /** Used by the thread that writes the shard's receipts only: the indexes of the entries that its batch removes. */
+    private Encoder removedIndexes = new Encoder();
 
+    private volatile LongSupplier sentBytes = () -> 0;
     private volatile Supplier<String> problemDescription = () -> "";
 
     // Guarded by this.
@@ -56,18 +64,10 @@ final class ShardQueue {
         missingReceipts = new MissingReceipts(context, spool, shard);
         progress = Progress.find(database, spool, shard);
         savedEnd = progress == null ? 0 : progress.next().number();
-        assignedEnd = savedEnd;
-        LongAdder byteCount = new LongAdder();
-        database.scan(Table.SPOOL, getPosition(savedEnd).encode(), (key, value) -> {
-            if (!key.equals(getPosition(assignedEnd).encode())) {
-                return false;
-            }
-            assignedEnd++;
-            byteCount.add(value.length());
-            return true;
-        });
-        durableEnd = assignedEnd;
-        recoveredByteCount = byteCount.sum();
+        rows = new SpoolRows(database, getPosition(savedEnd));
+        durableEnd = rows.getEndNumber();
+        queuedBytes.set(rows.getRecoveredByteCount() + (durableEnd - savedEnd) * ShardDelivery.ENTRY_OVERHEAD_BYTES);
+        appendedEndKey = Progress.encodeKey("appended-end", spool, shard);
     }
 
     int getSpool() {
@@ -83,7 +83,7 @@ final class ShardQueue {
     }
 
     long getRecoveredByteCount() {
-        return recoveredByteCount;
+        return rows.getRecoveredByteCount();
     }
 
     MissingReceipts getMissingReceipts() {
@@ -107,17 +107,38 @@ final class ShardQueue {
 
     /** Adds {@code entry} to {@code batch}. It is sent after {@link ShardDelivery#preparePublication}. */
     Position add(Database.Batch batch, Entry entry) {
-        Position position = getPosition(assignedEnd++);
-        batch.put(
-                Table.SPOOL,
-                position.encode(),
-                new Encoder(entry.getEncodedLength()).write(entry).toBytes());
-        return position;
+        queuedBytes.addAndGet(entry.getEncodedLength() + ShardDelivery.ENTRY_OVERHEAD_BYTES);
+        return rows.addEntry(batch, entry);
+    }
+
+    /** Counts {@code entry} as offered, and returns whether the shard is too overloaded to save it in time. */
+    boolean recordOffered(Entry entry) {
+        admission.recordOffered(entry.getEncodedLength() + ShardDelivery.ENTRY_OVERHEAD_BYTES);
+        return queuedBytes.get() > admission.getLimitBytes();
+    }
+
+    /** {@code supplier} gives the bytes that are sent and have no receipt. */
+    void setSentBytes(LongSupplier supplier) {
+        sentBytes = supplier;
+    }
+
+    synchronized Position getSavedEnd() {
+        return getPosition(savedEnd);
+    }
+
+    /** Returns whether the queue is empty, and has taken nothing after {@code endNumber}. */
+    synchronized boolean isSavedAt(long endNumber) {
+        return savedEnd == endNumber && durableEnd == endNumber;
+    }
+
+    /** Returns the index after the last entry that left this queue, or 0. */
+    long readAppendedEnd() {
+        return database.findNumber(appendedEndKey);
     }
 
     /** Returns the end of the entries added so far. Only the spool's writer thread may call it. */
     long getAssignedEnd() {
-        return assignedEnd;
+        return rows.getEndNumber();
     }
 
     synchronized void markDurable(long end) {
@@ -129,9 +150,9 @@ final class ShardQueue {
         }
     }
 
-    /** Returns entry {@code number} as the spool took it. */
-    Entry readEntry(long number) {
-        return Decoder.decode(database.get(Table.SPOOL, getPosition(number).encode()), Entry::readFrom);
+    /** Only the delivery thread may call it. */
+    SpooledEntry readEntry(long number) {
+        return rows.readEntry(number);
     }
 
     /** Returns how long entries have waited without any receipt. */
@@ -185,16 +206,29 @@ final class ShardQueue {
                 : waitersByNumber.computeIfAbsent(number, _ -> new CompletableFuture<>());
     }
 
-    /** Removes the entry before {@code after}, of {@code length} bytes, atomically with storing its receipt. Calls must be in queue order. */
-    CompletableFuture<Void> storeReceipt(Progress after, int length, long index, Supplier<Receipt> receiptSupplier) {
+    /** Removes {@code spooled}, the entry before {@code after}, atomically with storing its receipt. Calls must be in queue order. */
+    CompletableFuture<Void> storeReceipt(
+            Progress after, SpooledEntry spooled, long index, Supplier<Receipt> receiptSupplier) {
         Position position = getPosition(after.next().number() - 1);
+        int length = spooled.entry().getEncodedLength();
         return context.receipts()
                 .store(shard, receiptSupplier, batch -> {
-                    batch.delete(Table.SPOOL, position.encode());
-                    putIndex(batch, position, index);
-                    after.putInto(batch);
+                    deleteEntry(batch, position, spooled);
+                    removedIndexes.writeI64(index);
+                    batch.runLast(this, () -> {
+                        batch.put(Table.INDEXES, position.encode(), removedIndexes.toBytes());
+                        removedIndexes = new Encoder();
+                        batch.putNumber(appendedEndKey, index + 1);
+                        after.putInto(batch);
+                    });
                 })
                 .thenAccept(receipt -> recordSaved(after, length, Optional.of(receipt)));
+    }
+
+    private static void deleteEntry(Database.Batch batch, Position position, SpooledEntry spooled) {
+        if (spooled.isLastOfRow()) {
+            batch.delete(Table.SPOOL, position.encode());
+        }
     }
 
     /** Removes the first entries, which the log holds as {@code leaves}, and leaves their receipts to {@link MissingReceipts}. */
@@ -204,9 +238,10 @@ final class ShardQueue {
         database.write(batch -> {
             long number = firstNumber;
             for (Leaf leaf : leaves) {
-                int length = readEntry(number).getEncodedLength();
+                SpooledEntry spooled = readEntry(number);
+                int length = spooled.entry().getEncodedLength();
                 Progress after = Progress.createAfter(getPosition(number), leaf);
-                batch.delete(Table.SPOOL, getPosition(number).encode());
+                deleteEntry(batch, getPosition(number), spooled);
                 missingReceipts.putLeaf(batch, number++, leaf);
                 after.putInto(batch);
                 completions.add(() -> recordSaved(after, length, Optional.empty()));
@@ -235,9 +270,15 @@ final class ShardQueue {
             rejection = null;
             waiter = waitersByNumber.remove(after.next().number() - 1);
         }
+        int savedBytes = length + ShardDelivery.ENTRY_OVERHEAD_BYTES;
+        admission.recordSaved(getTimeMillis(), savedBytes, queuedBytes.addAndGet(-savedBytes), sentBytes.getAsLong());
         onBytesFreed.accept(length);
         if (waiter != null) {
             waiter.complete(receipt);
         }
+    }
+
+    private static long getTimeMillis() {
+        return System.nanoTime() / 1_000_000;
     }
 }

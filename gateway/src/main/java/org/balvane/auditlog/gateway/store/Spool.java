@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -21,7 +21,6 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -38,6 +37,11 @@ public final class Spool {
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    /** Half of the client's interval between bundles. On a fast disk each request would otherwise wake three threads. */
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(2);
+    /** A request with more entries reads its receipts back from the disk. */
+    private static final int MAX_AWAITED_RECEIPT_COUNT = 4096;
+
     private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
     /** The part of the spool that {@link #put} and {@link #putOnce} leave to {@link #putReserved} is 1 in this many bytes. */
     private static final int RESERVE_DIVISOR = 32;
@@ -87,25 +91,36 @@ public final class Spool {
     private long byteCount;
 
     /** Recovers spool number {@code spool} and starts delivering it through {@code stream}. */
-    public Spool(StoreContext context, int spool, ProducerStream stream, long maxBytes, Supervisor supervisor) {
+    public Spool(
+            StoreContext context,
+            int spool,
+            ProducerStream stream,
+            long maxBytes,
+            RetryScope scope,
+            Supervisor supervisor) {
         this.database = context.database();
         this.receipts = context.receipts();
         this.maxBytes = maxBytes;
         requests = new RequestTable(database);
         for (int shard = 0; shard < context.client().getShardCount(); shard++) {
             shards.add(new ShardQueue(context, spool, shard, this::releaseBytes));
-            deliveries.add(new ShardDelivery(context, stream, shards.getLast()));
+            deliveries.add(new ShardDelivery(context, stream, shards.getLast(), scope));
             byteCount += shards.getLast().getRecoveredByteCount();
         }
         maxUnreservedBytes = maxBytes - maxBytes / RESERVE_DIVISOR;
         maxBytesWithReserve = Math.max(maxBytes, byteCount + maxBytes / RESERVE_DIVISOR);
         for (int shard = 0; shard < shards.size(); shard++) {
             supervisor.start("spool-" + spool + "-shard-" + shard, deliveries.get(shard)::deliverForever);
+            if (scope == RetryScope.FAILOVER_PEER) {
+                supervisor.start(
+                        "spool-" + spool + "-peer-" + shard,
+                        deliveries.get(shard).getForeignEntries()::followPeerForever);
+            }
             supervisor.start(
                     "spool-" + spool + "-receipts-" + shard, shards.get(shard).getMissingReceipts()::fetchForever);
         }
-        supervisor.startDraining("spool-" + spool, submissions, this::writeSubmissions);
-        supervisor.startDraining("spool-" + spool + "-sync", unsynced, this::syncBatches);
+        supervisor.startDraining("spool-" + spool, submissions, WRITE_INTERVAL, this::writeSubmissions);
+        supervisor.startDraining("spool-" + spool + "-sync", unsynced, Duration.ZERO, this::syncBatches);
         supervisor.start("spool-" + spool + "-history", this::checkStalledQueuesForever);
         supervisor.start("spool-" + spool + "-stalls", this::logStallsForever);
     }
@@ -298,7 +313,7 @@ public final class Spool {
     }
 
     /**
-     * Completes once {@link #getReceipt} knows all of {@code positions}, a result of {@link #offer}. It can fail with a {@link
+     * Completes once the store has the receipts of {@code positions}, a result of {@link #offer}. It can fail with a {@link
      * DeliveryRejection} or with {@link ReceiptUnavailable}.
      */
     public CompletableFuture<Void> awaitStoredReceipts(List<Position> positions) {
@@ -316,18 +331,38 @@ public final class Spool {
                 .toArray(CompletableFuture[]::new));
     }
 
-    /** Fails like {@link #awaitStoredReceipts}. */
-    public CompletableFuture<Receipt> awaitReceipt(Position position) {
-        return shards.get(position.shard())
-                .awaitSaved(position.number())
-                .thenCompose(receipt -> receipt.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> awaitStoredReceipts(List.of(position))
-                                .thenApplyAsync(_ -> getReceipt(position), Thread::startVirtualThread)));
+    /** Completes like {@link #awaitStoredReceipts}, with the receipts of {@code selected}, which are among {@code positions}. */
+    public CompletableFuture<Iterator<Receipt>> awaitReceipts(List<Position> positions, List<Position> selected) {
+        List<CompletableFuture<Optional<Receipt>>> arrivals = selected.size() > MAX_AWAITED_RECEIPT_COUNT
+                ? List.of()
+                : selected.stream()
+                        .map(position -> shards.get(position.shard()).awaitSaved(position.number()))
+                        .toList();
+        CompletableFuture<?> saved =
+                positions.size() == 1 && selected.size() == 1 ? arrivals.getFirst() : awaitStoredReceipts(positions);
+        return saved.thenCompose(_ -> {
+            List<Receipt> arrived = new ArrayList<>(arrivals.size());
+            arrivals.forEach(arrival -> arrival.getNow(Optional.empty()).ifPresent(arrived::add));
+            return arrived.size() == selected.size()
+                    ? CompletableFuture.completedFuture(arrived.iterator())
+                    : awaitStoredReceipts(positions)
+                            .thenApplyAsync(_ -> readReceipts(selected), Thread::startVirtualThread);
+        });
     }
 
-    public Receipt getReceipt(Position position) {
-        long index = Decoder.decode(database.get(Table.INDEXES, position.encode()), Decoder::readU64);
-        return Objects.requireNonNull(receipts.find(position.shard(), index));
+    /** Reads the oldest receipt of each shard at once, since it expires first, and the others as they are iterated. */
+    private Iterator<Receipt> readReceipts(List<Position> positions) {
+        PositionReader reader = new PositionReader(database, receipts);
+        Map<Integer, Position> oldest = new HashMap<>();
+        positions.forEach(position -> oldest.merge(
+                position.shard(), position, BinaryOperator.minBy(Comparator.comparingLong(Position::number))));
+        oldest.values().forEach(reader::readReceipt);
+        return positions.stream().map(reader::readReceipt).iterator();
+    }
+
+    /** Returns the first position of each shard that has no receipt. */
+    public List<Position> listSavedEnds() {
+        return shards.stream().map(ShardQueue::getSavedEnd).toList();
     }
 
     private void submitWhenRoom(int length, long limitBytes, Submission submission) throws InterruptedException {
@@ -440,7 +475,13 @@ public final class Spool {
                     SpoolRefusal.Reason.TOO_LARGE,
                     "the sealed entries have " + length + " bytes; the limit of the spool is " + maxBytes);
         }
-        for (ShardQueue target : entries.stream().map(this::getQueue).distinct().toList()) {
+        Map<ShardQueue, Boolean> overloadsByQueue = new HashMap<>();
+        for (Entry entry : entries) {
+            ShardQueue target = getQueue(entry);
+            overloadsByQueue.put(target, target.recordOffered(entry));
+        }
+        for (Map.Entry<ShardQueue, Boolean> overload : overloadsByQueue.entrySet()) {
+            ShardQueue target = overload.getKey();
             DeliveryRejection rejection = target.findRejection();
             if (rejection != null) {
                 throw new SpoolRefusal(SpoolRefusal.Reason.STALLED, String.valueOf(rejection.getMessage()));
@@ -448,6 +489,11 @@ public final class Spool {
             Optional<String> stall = target.findStall();
             if (stall.isPresent()) {
                 throw new SpoolRefusal(SpoolRefusal.Reason.STALLED, stall.get());
+            }
+            if (overload.getValue()) {
+                throw new SpoolRefusal(
+                        SpoolRefusal.Reason.FULL,
+                        "shard " + target.getShard() + " saves entries slower than they arrive");
             }
         }
         if (!tryReserveBytes(length, maxBytes)) {

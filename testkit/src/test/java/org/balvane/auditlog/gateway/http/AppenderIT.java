@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -23,12 +24,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.GatewaySetup;
 import org.balvane.auditlog.gateway.Supervisor;
@@ -36,9 +40,13 @@ import org.balvane.auditlog.gateway.store.ContinuityCheck;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.Idempotency;
+import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.ReceiptUnavailable;
+import org.balvane.auditlog.gateway.store.RetryScope;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.StoreContext;
+import org.balvane.auditlog.gateway.store.StoreExpiry;
 import org.balvane.auditlog.gateway.store.StoreGaps;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -86,6 +94,7 @@ final class AppenderIT {
                 0,
                 client.lockStream(1024),
                 1 << 20,
+                RetryScope.OWN_STORE,
                 supervisor);
         appendBatch(60, "text/plain", "first", "first");
     }
@@ -227,6 +236,65 @@ final class AppenderIT {
 
         assertThat(appendBatch(60, "text/plain", "blocked", "blocked").status().code())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void storesReceiptsThatReadBackAsTheyArrived() throws Exception {
+        List<Entry> entries = IntStream.range(0, 1000)
+                .mapToObj(number -> new Entry(CALLER, Bytes.fromUtf8("row " + number)))
+                .toList();
+        List<Position> positions =
+                spool.offer(List.of(new Spool.Group(entries, null))).get();
+        List<Receipt> arrived = awaitReceipts(positions);
+        long firstIndex = arrived.getFirst().index();
+
+        assertThat(arrived)
+                .allSatisfy(Receipt::verifyInclusion)
+                .map(receipt -> receipt.leaf().entryHash())
+                .isEqualTo(entries.stream()
+                        .map(entry -> Hash.compute(entry.data()))
+                        .toList());
+        assertThat(awaitReceipts(positions)).isEqualTo(arrived);
+        assertThat(awaitReceipts(positions.reversed())).isEqualTo(arrived.reversed());
+        assertThat(receipts.list(0, firstIndex + 70, 200)).isEqualTo(arrived.subList(70, 270));
+        assertThat(receipts.find(0, firstIndex + 500)).isEqualTo(arrived.get(500));
+        assertThat(receipts.find(0, firstIndex + 1000)).isNull();
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void deletesKeysAndReceiptsAfterTheRetentionAndNoSooner() throws Exception {
+        StoreExpiry expiry = new StoreExpiry(database, receipts, 1, spool::listSavedEnds, Duration.ofDays(4));
+        List<Position> old = offerRecord("old");
+        long oldIndex = awaitReceipts(old).getFirst().index();
+        long newestIndex =
+                awaitReceipts(offerRecord("newest at the mark")).getFirst().index();
+        expiry.advanceTime(Duration.ZERO);
+        List<Position> recent = offerRecord("recent");
+        List<Receipt> recentReceipts = awaitReceipts(recent);
+
+        expiry.advanceTime(Duration.ofDays(4).minusMinutes(1));
+        assertThat(offerRecord("old")).isEqualTo(old);
+        assertThat(receipts.find(0, oldIndex)).isNotNull();
+
+        expiry.advanceTime(Duration.ofMinutes(1));
+        assertThat(receipts.list(0, 0, 1)).map(Receipt::index).containsExactly(newestIndex);
+        assertThatThrownBy(() -> awaitReceipts(old)).hasCauseInstanceOf(ReceiptUnavailable.class);
+        assertThat(awaitReceipts(offerRecord("recent"))).isEqualTo(recentReceipts);
+        assertThat(awaitReceipts(offerRecord("old")).getFirst().index()).isEqualTo(newestIndex + 2);
+    }
+
+    private static List<Position> offerRecord(String text) throws Exception {
+        Bytes data = Bytes.fromUtf8(text);
+        return spool.offer(List.of(new Spool.Group(
+                        List.of(new Entry(CALLER, data)), Idempotency.computeForRecord("expiry", data))))
+                .get();
+    }
+
+    private static List<Receipt> awaitReceipts(List<Position> positions) throws Exception {
+        List<Receipt> result = new ArrayList<>();
+        spool.awaitReceipts(positions, positions).get().forEachRemaining(result::add);
+        return result;
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.RetryScope;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.StoreContext;
 import org.balvane.auditlog.gateway.store.StoreGaps;
@@ -164,7 +165,7 @@ final class GatewayEpochIT {
                     producers,
                     new ContinuityCheck(database, failingClient, producers, gaps, null),
                     gaps);
-            Spool spool = new Spool(store, 0, stream, 1 << 20, supervisor);
+            Spool spool = new Spool(store, 0, stream, 1 << 20, RetryScope.OWN_STORE, supervisor);
             List<Position> positions = spool.put(
                             List.of(new Entry(Bytes.EMPTY, Bytes.fromUtf8("waiting"))), Map.of(), null)
                     .get();

@@ -1,0 +1,196 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
+
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A caller retries at another gateway of its member, which has its own store. */
+final class GatewayFailoverIT {
+    private static final String KEY = "patient-17";
+
+    @TempDir
+    private Path root;
+
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 2, LaunchHooks.NONE);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void eachRequestIsSavedOnceThroughAKillAndAPause() throws Exception {
+        Map<String, Long> indexesByText = new ConcurrentHashMap<>();
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        try (GatewayProcess primary = createGateway(0, "primary").start();
+                GatewayProcess standby = createGateway(1, "standby").start();
+                ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            AtomicReference<GatewayProcess> active = new AtomicReference<>(primary);
+            List<Future<?>> results = new ArrayList<>();
+            for (int caller = 0; caller < 16; caller++) {
+                String prefix = caller + "-";
+                results.add(callers.submit(() -> {
+                    for (int number = 0; isRunning.get(); number++) {
+                        indexesByText.put(prefix + number, saveEntry(active, prefix + number));
+                    }
+                    return null;
+                }));
+            }
+            try {
+                waitForReceipts(indexesByText);
+                primary.kill();
+                active.set(standby);
+                waitForReceipts(indexesByText);
+                primary.start();
+                standby.sendSignal("STOP");
+                active.set(primary);
+                waitForReceipts(indexesByText);
+                standby.sendSignal("CONT");
+                waitForReceipts(indexesByText);
+            } finally {
+                isRunning.set(false);
+            }
+            for (Future<?> result : results) {
+                result.get();
+            }
+            waitUntil("the standby's spool is empty", () -> standby.readMetric("spool_bytes{spool=\"http\"}") == 0);
+
+            for (String text : List.of("0-0", "1-0", "2-0")) {
+                assertThat(saveEntry(new AtomicReference<>(standby), text)).isEqualTo(indexesByText.get(text));
+            }
+            List<String> saved = primary.readOwnEntries(KEY);
+            assertThat(saved).containsExactlyInAnyOrderElementsOf(indexesByText.keySet());
+            assertThat(primary.readOwnEntries("auditlog:gap")).isEmpty();
+        }
+    }
+
+    @Test
+    void restartedPrimarySkipsWhatTheStandbyHasSavedOfItsSpool() throws Exception {
+        try (GatewayProcess primary = createGateway(0, "primary").start();
+                GatewayProcess standby = createGateway(1, "standby").start()) {
+            assertThat(postRecords(primary, 1).statusCode()).isEqualTo(200);
+            cluster.kill(cluster.getNodes());
+            assertThat(postRecords(primary, 2, 3, 4, 5).body()).contains("stay spooled");
+            primary.kill();
+            cluster.start(cluster.getNodes());
+            cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+            waitUntil(
+                    "the standby saves", () -> postRecords(standby, 1, 2, 4, 6).statusCode() == 200);
+
+            primary.start();
+            waitUntil("the primary saves", () -> postRecords(primary, 6, 7).statusCode() == 200);
+            assertThat(primary.readOwnEntries(KEY))
+                    .map(record ->
+                            GatewayProcess.JSON.readTree(record).get("id").asInt())
+                    .containsExactly(1, 2, 4, 6, 3, 5, 7);
+            assertThat(postRecords(primary, 1, 2, 3, 4, 5, 6, 7).body().lines().map(GatewayFailoverIT::parseIndex))
+                    .containsExactly(0L, 1L, 4L, 2L, 5L, 3L, 6L);
+        }
+    }
+
+    @Test
+    void newStoreRecognizesARetryOfItsPredecessor() throws Exception {
+        long index;
+        try (GatewayProcess lost = new GatewayProcess(cluster, 0).start()) {
+            index = saveEntry(new AtomicReference<>(lost), "first");
+        }
+        try (GatewayProcess replacement = new GatewayProcess(cluster, 0, "data_directory = 'new'").start()) {
+            assertThat(saveEntry(new AtomicReference<>(replacement), "first")).isEqualTo(index);
+            assertThat(replacement
+                            .post("/v1/entries", "first", "Routing-Key", KEY, "Idempotency-Key", "other")
+                            .statusCode())
+                    .isEqualTo(201);
+            assertThat(replacement.readOwnEntries(KEY)).containsExactly("first", "first");
+        }
+    }
+
+    /** Uses the directory and the ports of {@code member}'s gateway, and the credential and the token of member 0. */
+    private GatewayProcess createGateway(int member, String role) throws IOException {
+        Path original = cluster.getDirectory().getMember(0).getClientFile();
+        Path clientFile = Files.writeString(
+                original.resolveSibling(role + ".toml"),
+                Toml.override(Files.readString(original), "state_directory = '" + role + "-state'"));
+        GatewayProcess gateway = new GatewayProcess(
+                        cluster,
+                        member,
+                        "client = '" + clientFile + "'",
+                        "failover = '" + role + "'",
+                        "http.timeout_seconds = 3")
+                .declareNewStore(member > 0);
+        Files.copy(
+                cluster.getDirectory().getMember(0).getGatewayDirectory().resolve("shipper.token"),
+                gateway.getFile("shipper.token"),
+                StandardCopyOption.REPLACE_EXISTING);
+        return gateway;
+    }
+
+    private static void waitForReceipts(Map<String, Long> indexesByText) throws Exception {
+        int expectedCount = indexesByText.size() + 200;
+        waitUntil(expectedCount + " receipts", () -> indexesByText.size() >= expectedCount);
+    }
+
+    /** Retries at the gateway that is active at the time, and returns the index. */
+    private static long saveEntry(AtomicReference<GatewayProcess> active, String text) throws Exception {
+        AtomicReference<String> receipt = new AtomicReference<>();
+        waitUntil(text + " is saved", () -> {
+            GatewayProcess gateway = active.get();
+            try {
+                HttpResponse<String> response = gateway.send(gateway.createRequest("shipper", "/v1/entries")
+                        .timeout(Duration.ofSeconds(4))
+                        .headers("Routing-Key", KEY, "Idempotency-Key", text)
+                        .POST(HttpRequest.BodyPublishers.ofString(text)));
+                receipt.set(response.body());
+                return response.statusCode() == 201;
+            } catch (IOException _) {
+                return false;
+            }
+        });
+        return parseIndex(receipt.get());
+    }
+
+    private static HttpResponse<String> postRecords(GatewayProcess gateway, int... ids) throws Exception {
+        StringBuilder body = new StringBuilder();
+        for (int id : ids) {
+            body.append("{\"id\":").append(id).append("}\n");
+        }
+        return gateway.post(
+                "/v1/batches?id_pointer=/id",
+                body.toString(),
+                "Content-Type",
+                "application/x-ndjson",
+                "Routing-Key",
+                KEY);
+    }
+
+    private static long parseIndex(String receipt) {
+        return GatewayProcess.JSON.readTree(receipt).get("index").asLong();
+    }
+}
