@@ -232,7 +232,7 @@ paths:
   /fhir/AuditEvent:
     post:
       operationId: appendAuditEvent
-      summary: Appends a FHIR AuditEvent unchanged, once for each patient that it names. Needs the permission append.
+      summary: Appends a FHIR AuditEvent unchanged, under each patient that it names. Needs the permission append.
       parameters:
         - $ref: "#/components/parameters/RoutingKey"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -250,6 +250,28 @@ paths:
           content:
             application/fhir+json:
               schema: {type: object}
+        default:
+          $ref: "#/components/responses/Resource"
+    get:
+      operationId: findAuditEvents
+      summary: Returns a page of a searchset, whose last entry is the verdict. /fhir/metadata lists every parameter. Needs the permission read.
+      parameters:
+        - {name: patient, in: query, schema: {type: string, example: Patient/17}}
+        - {name: agent, in: query, schema: {type: string, example: Practitioner/4}}
+        - {name: date, in: query, schema: {type: array, items: {type: string, example: ge2027-01-08}}}
+        - {name: _count, in: query, schema: {type: integer, minimum: 0, default: 100}}
+      responses:
+        default:
+          $ref: "#/components/responses/Resource"
+  /fhir/AuditEvent/_search:
+    post:
+      operationId: findAuditEventsByForm
+      summary: The same search, with its parameters in a form, which proxies do not log. Needs the permission read.
+      requestBody:
+        content:
+          application/x-www-form-urlencoded:
+            schema: {type: object}
+      responses:
         default:
           $ref: "#/components/responses/Resource"
   /fhir/AuditEvent/{shard}-{index}:

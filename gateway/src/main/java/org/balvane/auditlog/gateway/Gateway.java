@@ -1,5 +1,8 @@
 package org.balvane.auditlog.gateway;
 
+import org.balvane.auditlog.gateway.http.Searches;
+import org.balvane.auditlog.gateway.http.FhirSearch;
+import org.balvane.auditlog.gateway.http.AccessLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -127,11 +130,13 @@ public final class Gateway {
 
         ReceiptWriter receiptWriter = new ReceiptWriter(configurations::getChain);
         Appender appender = new Appender(files, client, requestSpool, receipts);
+        AccessLog accessLog = new AccessLog(files, requestSpool);
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(
                         appender, receiptWriter, new DisclosureWriter(client, receiptWriter, files.sealer())),
-                new ReadEndpoints(client, receipts, receiptWriter),
+                new ReadEndpoints(client, receipts, receiptWriter, accessLog),
+new FhirSearch(new Searches(client, accessLog), settings.http().useTls()),
                 new MonitoringEndpoints(
                         List.of(requestSpool, sourceSpool),
                         appender,

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.gateway;
 
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.client.event.EventReference;
+import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -30,14 +34,26 @@ public record RecordRouter(
         Function<Bytes, Extraction> extractor, @Nullable JsonPointer keyPointer) {
     public static final RecordRouter DEFAULT = create(null, null);
 
+    /** Up to this, an event is copied under each further patient's key, so that an index finds it in one step. */
+    private static final int MAX_COPIED_BYTES = 64 * 1024;
+
     /**
      * A record, or one of the parts into which it is split.
      *
      * @param keys distinct: those of {@code keyPointer} or else the sender's, then the patients. It may be empty
      * @param senderKey the first key that {@code keyPointer} selects, or else the sender's, or null
+     * @param references what is stored under some of {@code keys} instead of {@code content}
      */
     public record Part(
-            AuditEvent content, List<Bytes> keys, @Nullable Bytes senderKey) {}
+            AuditEvent content, List<Bytes> keys, @Nullable Bytes senderKey, Map<Bytes, Bytes> references) {
+        /** Returns the length of the data under all keys. */
+        public long computeStoredLength() {
+            return keys.stream()
+                    .map(references::get)
+                    .mapToLong(reference -> reference == null ? content.getLength() : reference.length())
+                    .sum();
+        }
+    }
 
     /**
      * The result for one record.
@@ -75,13 +91,29 @@ public record RecordRouter(
             Bytes firstKey = keys.isEmpty() ? null : keys.getFirst();
             content.patients().forEach(patient -> addKey(keys, patient.key(), missingKeys::add));
             keys.forEach(unusedKeys::remove);
-            parts.add(new Part(content, keys.size() < 2 ? keys : List.copyOf(new LinkedHashSet<>(keys)), firstKey));
+            List<Bytes> distinctKeys = keys.size() < 2 ? keys : List.copyOf(new LinkedHashSet<>(keys));
+            boolean isEvent = extraction.isComplete() && extraction.isSplittable() && parts.size() < extraction.events().size();
+            parts.add(new Part(content, distinctKeys, firstKey, isEvent ? createReferences(content, distinctKeys) : Map.of()));
         }
         if (!unusedKeys.isEmpty()) {
             missingKeys.add(
                     "the record is split into its events, so key_pointer " + keyPointer + " must select in each event");
         }
         return new Routing(parts, List.copyOf(missingKeys));
+    }
+
+    /** The event stays under the first key and its first patient's, and under each key that a reader cannot derive from it. */
+    private static Map<Bytes, Bytes> createReferences(AuditEvent event, List<Bytes> keys) {
+        if ((event.patients().size() - 1L) * event.getLength() <= MAX_COPIED_BYTES || event.getLength() > Limits.MAX_ENTRY_BYTES) {
+            return Map.of();
+        }
+        Set<Bytes> patientKeys = event.patients().stream().map(patient -> Bytes.fromUtf8(patient.key())).collect(Collectors.toSet());
+        List<Bytes> storedKeys = keys.stream().filter(patientKeys::contains).toList();
+        if (storedKeys.isEmpty()) {
+            return Map.of();
+        }
+        Bytes reference = new EventReference(storedKeys.getFirst(), Hash.compute(event.data())).encode();
+        return storedKeys.stream().skip(1).collect(Collectors.toMap(key -> key, _ -> reference));
     }
 
     private static List<AuditEvent> listContents(Bytes record, Extraction extraction) {

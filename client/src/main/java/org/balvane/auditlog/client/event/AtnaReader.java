@@ -32,9 +32,7 @@ final class AtnaReader {
     static AuditEvent readEvent(Bytes message, ExtractionBudget budget) {
         AtnaReader atna = new AtnaReader(budget);
         try {
-            XMLStreamReader reader = XmlReaders.createReader(ESCAPED_WHITESPACE
-                    .matcher(DecodedText.decodeCharacters(message))
-                    .replaceAll(" "));
+            XMLStreamReader reader = createReader(message);
             while (reader.hasNext()) {
                 if (reader.next() == XMLStreamConstants.START_ELEMENT) {
                     atna.readElement(reader);
@@ -45,6 +43,10 @@ final class AtnaReader {
         }
         return new AuditEvent(
                 List.of(message), message, null, atna.time, atna.patients.toList(), atna.decodedText.toString());
+    }
+
+    static XMLStreamReader createReader(Bytes message) throws XMLStreamException {
+        return XmlReaders.createReader(ESCAPED_WHITESPACE.matcher(DecodedText.decodeCharacters(message)).replaceAll(" "));
     }
 
     private void readElement(XMLStreamReader reader) throws XMLStreamException {

@@ -191,7 +191,7 @@ final class FhirResource {
     }
 
     /** An array stands for each of its elements. */
-    private static List<JsonNode> selectValues(JsonNode element, String... path) {
+    static List<JsonNode> selectValues(JsonNode element, String... path) {
         List<JsonNode> values = new ArrayList<>(1);
         collectValues(element, path, 0, values);
         return values;

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import org.balvane.auditlog.client.event.EventReference;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,7 +32,7 @@ final class KeyMatcher {
     static final TimeSpan ANY_TIME = new TimeSpan(Instant.MIN, Instant.MAX);
 
     private static final String PATIENT_PREFIX = "Patient/";
-    private static final String RESERVED_KEY_PREFIX = "auditlog:";
+    static final String RESERVED_KEY_PREFIX = "auditlog:";
     private static final Pattern PATIENT_REFERENCE =
             Pattern.compile("\"reference\"\\s*+:\\s*+\"(?:[^\"]*/)?(Patient/[^\"/?#]++)");
 
@@ -43,6 +44,7 @@ final class KeyMatcher {
     private final List<PatientId> subjects;
     private final List<KeyText> keyTexts;
     private final boolean seeksPatient;
+    private final CriteriaMatcher criteria;
 
     KeyMatcher(LookupQuery query) {
         keys = query.keys();
@@ -52,6 +54,7 @@ final class KeyMatcher {
                 .map(KeyText::new)
                 .toList();
         seeksPatient = query.hasPatientKey();
+        criteria = new CriteriaMatcher(query.criteria());
     }
 
     /** Returns the keys under which a writer that knows the subject stores its records. */
@@ -79,7 +82,17 @@ final class KeyMatcher {
     }
 
     List<Finding> classifyRecord(Bytes key, Bytes data, String memberName) {
+        if (EventReference.parse(data) != null) {
+            // A scan finds the event itself by its content.
+            return List.of();
+        }
         PatientId keyId = PatientId.parse(key.toUtf8());
+        return keys.isEmpty()
+                ? criteria.classifyRecord(data, findSource(key, keyId), memberName)
+                : criteria.filterFindings(classifyByKeys(key, keyId, data, memberName));
+    }
+
+    private List<Finding> classifyByKeys(Bytes key, PatientId keyId, Bytes data, String memberName) {
         if (!namesKey(subjects, keyId.key()) && EventExtractor.isEventWithout(data, subjects)) {
             return List.of();
         }

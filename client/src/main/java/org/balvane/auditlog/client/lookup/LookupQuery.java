@@ -9,13 +9,14 @@ import org.balvane.auditlog.format.Limits;
 /**
  * What a lookup searches for, and the scope of its verdict.
  *
- * @param keys routing keys or patient references. Several state that all of them mean one subject
+ * @param keys routing keys or patient references. Several state that all of them mean one subject, and none selects every audit event
  * @param eventPeriod when the events happened
  * @param savePeriod limits the scope, and the scan, to the entries that may have been saved in it
  * @param members limits the scope to the entries of these members, by name or number; empty for all
  * @param excludedSources the sources whose gap entries and unkeyed records the verdict does not cover
  * @param trustsIndex whether to read only the entries that an unverified index names. The verdict is then never complete
  * @param scansAll whether to read every entry even where a verified index exists, which also finds the key in the text of other records
+ * @param criteria further conditions, which only audit events can meet
  */
 public record LookupQuery(
         List<Bytes> keys,
@@ -24,7 +25,8 @@ public record LookupQuery(
         List<String> members,
         List<String> excludedSources,
         boolean trustsIndex,
-        boolean scansAll) {
+        boolean scansAll,
+ List<EventCriterion> criteria) {
     /** In {@link #excludedSources}, stands for every source. */
     public static final String ALL_SOURCES = "*";
 
@@ -32,8 +34,9 @@ public record LookupQuery(
         keys = keys.stream().distinct().toList();
         members = List.copyOf(members);
         excludedSources = List.copyOf(excludedSources);
-        if (keys.isEmpty()) {
-            throw new FormatException("keys is empty; expected at least one key");
+        criteria = List.copyOf(criteria);
+        if (keys.isEmpty() && trustsIndex) {
+            throw new FormatException("keys is empty; an index needs at least one key");
         }
         keys.forEach(key -> FormatException.checkRange("key length in bytes", key.length(), 0, Limits.MAX_KEY_BYTES));
     }
@@ -45,37 +48,42 @@ public record LookupQuery(
             List<String> members,
             List<String> excludedSources,
             boolean trustsIndex) {
-        this(keys, eventPeriod, savePeriod, members, excludedSources, trustsIndex, false);
+        this(keys, eventPeriod, savePeriod, members, excludedSources, trustsIndex, false, List.of());
     }
 
     /** Returns a query for {@code keys} in the whole log. */
     public static LookupQuery forKeys(Bytes... keys) {
-        return new LookupQuery(List.of(keys), Period.ALL, Period.ALL, List.of(), List.of(), false);
+        return forEvents(List.of(keys), List.of());
+    }
+
+    /** Returns a query for the audit events in the whole log that meet {@code criteria}, and name one of {@code keys} unless that is empty. */
+    public static LookupQuery forEvents(List<Bytes> keys, List<EventCriterion> criteria) {
+        return new LookupQuery(keys, Period.ALL, Period.ALL, List.of(), List.of(), false, false, criteria);
     }
 
     public LookupQuery withEventPeriod(Period period) {
-        return new LookupQuery(keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll);
+        return new LookupQuery(keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria);
     }
 
     public LookupQuery withSavePeriod(Period period) {
-        return new LookupQuery(keys, eventPeriod, period, members, excludedSources, trustsIndex, scansAll);
+        return new LookupQuery(keys, eventPeriod, period, members, excludedSources, trustsIndex, scansAll, criteria);
     }
 
     public LookupQuery withMembers(String... namesOrNumbers) {
         return new LookupQuery(
-                keys, eventPeriod, savePeriod, List.of(namesOrNumbers), excludedSources, trustsIndex, scansAll);
+                keys, eventPeriod, savePeriod, List.of(namesOrNumbers), excludedSources, trustsIndex, scansAll, criteria);
     }
 
     public LookupQuery withExcludedSources(String... sources) {
-        return new LookupQuery(keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex, scansAll);
+        return new LookupQuery(keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex, scansAll, criteria);
     }
 
     public LookupQuery withTrustedIndex() {
-        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, true);
+        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, true, false, criteria);
     }
 
     public LookupQuery withScan() {
-        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, false, true);
+        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, false, true, criteria);
     }
 
     /** Returns whether a key has the form of a patient's, so that a key of another form is known not to be a patient's key. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ public record LookupVerdict(
     private record Scope(
             List<String> keys,
             boolean patientKey,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EventCriterion> criteria,
             Period happened,
             Period saved,
             List<String> members,
@@ -59,6 +61,7 @@ public record LookupVerdict(
                 new Scope(
                         query.keys().stream().map(Bytes::toUtf8).toList(),
                         query.hasPatientKey(),
+                        query.criteria(),
                         query.eventPeriod(),
                         query.savePeriod(),
                         query.members(),
@@ -91,6 +94,7 @@ public record LookupVerdict(
                                 ", the end of the archive at log time " + EntryFormat.formatTime(end.toEpochMilli()))
                         .orElse("")
                 + formatMethod()
+                + formatNames(", with ", query.criteria().stream().map(EventCriterion::toString).toList())
                 + formatNames(", only of the members ", query.members())
                 + query.eventPeriod().formatBounds(", that happened")
                 + query.savePeriod().formatBounds(", saved")
@@ -99,6 +103,9 @@ public record LookupVerdict(
     }
 
     private String formatMethod() {
+        if (query.keys().isEmpty()) {
+            return ", among the audit events";
+        }
         long indexedCount = shards.stream().mapToLong(ShardRange::indexedCount).sum();
         String scope = indexedCount == 0 ? "have or contain the key" : "have the key";
         return (indexedCount == 0 ? "" : ", " + indexedCount + " searched by their keys and not their text")

@@ -30,7 +30,8 @@ public record Omission(
         GAP("gap entries say that records may be missing"),
         UNKEYED("records were saved without patient keys"),
         NOT_INDEXED("records under other keys contain the key, but not as a patient, and only patients are indexed"),
-        AMBIGUOUS("records with the patient's id may be about another person, and were left out"),
+        NO_EVENT("records that are no well-formed audit events may meet the criteria, and were left out"),
+        AMBIGUOUS("records with the queried id may be about another person, and were left out"),
         SHARED("records under the key cannot be separated from other patients' events, and were left out"),
         UNTIMED("matches that state no time were saved after the period, and may have happened in it"),
         OVER_LIMIT("matches exceeded the lookup's memory, and were left out");
@@ -52,7 +53,7 @@ public record Omission(
 
         /** Returns whether {@link LookupQuery#excludedSources} can take such an omission out of the scope. */
         public boolean isOfSource() {
-            return this == GAP || this == UNKEYED || this == NOT_INDEXED;
+            return this == GAP || this == UNKEYED || this == NOT_INDEXED || this == NO_EVENT;
         }
     }
 

@@ -300,8 +300,7 @@ public final class Appender {
                     () -> findPositionsUnderInvalidKey(records, idempotency), Thread::startVirtualThread);
         }
         long copiedBytes = records.stream()
-                .mapToLong(record -> (record.entries().size() - 1L)
-                        * record.hashedEntry().data().length())
+                .mapToLong(KeyedRecord::computeCopiedLength)
                 .sum();
         if (copiedBytes > MAX_COPIED_BYTES) {
             throw new HttpError(

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.Map;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -95,19 +96,21 @@ final class BatchBuilder {
             }
             addSlices(
                     data,
-                    limitKeys(data, part.keys()),
+                    limitKeys(data, part),
+part.references(),
                     Objects.requireNonNullElseGet(part.senderKey(), call::getDefaultKey),
                     part.content().id() == null ? partIdentity : Idempotency.computeForRecord(call.caller(), data));
         }
     }
 
     /** Unless that refuses the request, a record whose copies do not fit keeps only its first key, so that it is saved. */
-    private List<Bytes> limitKeys(Bytes data, List<Bytes> keys) {
+    private List<Bytes> limitKeys(Bytes data, Part part) {
+        List<Bytes> keys = part.keys();
         if (!savesUnkeyed || keys.size() < 2) {
             return keys;
         }
         long copyCount = (keys.size() - 1L) * Math.ceilDiv(data.length(), Limits.MAX_ENTRY_BYTES);
-        long copiedBytes = (keys.size() - 1L) * data.length() + copyCount * ENVELOPE_BYTES;
+        long copiedBytes = part.computeStoredLength() - data.length() + copyCount * ENVELOPE_BYTES;
         if (copiedBytes > remainingBytes || entryCount - records.size() + copyCount > Batch.MAX_ENTRY_COUNT) {
             reportMissingKey("the copies for the record's " + keys.size()
                     + " routing keys exceed the limits of a request, so it is stored only under the first");
@@ -118,7 +121,7 @@ final class BatchBuilder {
     }
 
     /** Adds {@code data}, as consecutive slices if it cannot be one entry. */
-    private void addSlices(Bytes data, List<Bytes> keys, Bytes hashedKey, @Nullable Idempotency identity) {
+    private void addSlices(Bytes data, List<Bytes> keys, Map<Bytes, Bytes> references, Bytes hashedKey, @Nullable Idempotency identity) {
         if (data.length() > Limits.MAX_ENTRY_BYTES) {
             problems.reportProblem(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(data.length()));
@@ -133,7 +136,7 @@ final class BatchBuilder {
             if (start > 0 && sliceIdentity != null) {
                 sliceIdentity = sliceIdentity.computeSuccessor(slice);
             }
-            addSlice(KeyedRecord.create(slice, keys, hashedKey, sliceIdentity));
+            addSlice(KeyedRecord.create(slice, keys, hashedKey, sliceIdentity).withReferences(references));
             start += slice.length();
         }
     }

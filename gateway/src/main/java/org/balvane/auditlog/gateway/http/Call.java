@@ -32,15 +32,34 @@ record Call(
         MemoryBudget.Reservation reservation) {
     static final String ROUTING_KEY = "Routing-Key";
 
+    private static final String FORM_MEDIA_TYPE = "application/x-www-form-urlencoded";
+    private static final int MAX_FORM_BYTES = 16 * 1024;
+
     private static final Pattern WIDE_CHARSET = Pattern.compile("(?i)charset=\"?(utf-?(16|32)|ucs)");
     private static final Pattern OTHER_CHARSET = Pattern.compile("(?i)charset=\"?+(?!utf-?8)");
 
     @Nullable
     Bytes findRoutingKey() {
-        String header = headers.get(ROUTING_KEY);
-        // Netty maps each byte of a header to one character.
-        return header == null ? null : Bytes.wrap(header.getBytes(StandardCharsets.ISO_8859_1));
+        return headers.contains(ROUTING_KEY) ? listRoutingKeys().getFirst() : null;
     }
+
+    List<Bytes> listRoutingKeys() {
+        // Netty maps each byte of a header to one character.
+        return headers.getAll(ROUTING_KEY).stream()
+                .map(header -> Bytes.wrap(header.getBytes(StandardCharsets.ISO_8859_1)))
+                .toList();
+    }
+
+    /** Returns this call with the fields of its form as further query parameters. */
+    Call withFormParameters() {
+        Bytes form = decodeBody();
+        if (form.length() > 0 && !getMediaType().equals(FORM_MEDIA_TYPE)) {
+            throw new HttpError(HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "Content-Type is '" + getMediaType() + "'; expected " + FORM_MEDIA_TYPE);
+        }
+        FormatException.checkRange("the length of the form", form.length(), 0, MAX_FORM_BYTES);
+        return new Call(caller, headers, new QueryStringDecoder("?" + uri.rawQuery() + "&" + form.toUtf8().strip()), path, rawBody, reservation);
+    }
+
 
     /** No command could look up a key in another encoding than UTF-8. */
     boolean hasValidRoutingKey() {

@@ -283,7 +283,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                 : CompletableFuture.completedFuture(match.call()).thenCompose(match.endpoint()::serve);
     }
 
-    private static HttpError convertFailure(Throwable failure) {
+    static HttpError convertFailure(Throwable failure) {
         return switch (failure) {
             case HttpError e -> e;
             case FormatException e -> new HttpError(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));

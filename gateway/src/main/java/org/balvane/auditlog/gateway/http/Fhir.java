@@ -19,7 +19,7 @@ final class Fhir {
     static final String MEDIA_TYPE = "application/fhir+json;charset=utf-8";
 
     static final String CONDITIONAL_CREATE_PROBLEM =
-            "is not supported, because it needs a FHIR search; give the event an id, or send "
+            "is not supported, because it needs a search before each append; give the event an id, or send "
                     + Appender.IDEMPOTENCY_KEY + ", to make a retry safe";
 
     private static final String RECEIPT_EXTENSION = "urn:balvane:auditlog:receipt";
@@ -84,7 +84,7 @@ final class Fhir {
         String code = switch (status.code()) {
             case 401 -> "login";
             case 403 -> "forbidden";
-            case 404 -> "not-found";
+            case 404, 410 -> "not-found";
             case 405, 415 -> "not-supported";
             case 413 -> "too-long";
             case 429 -> "throttled";
@@ -94,7 +94,7 @@ final class Fhir {
         return createOutcome("error", code, detail);
     }
 
-    private static ObjectNode createOutcome(String severity, String code, String diagnostics) {
+    static ObjectNode createOutcome(String severity, String code, String diagnostics) {
         ObjectNode outcome = JsonNodeFactory.instance.objectNode().put("resourceType", "OperationOutcome");
         outcome.putArray("issue")
                 .addObject()

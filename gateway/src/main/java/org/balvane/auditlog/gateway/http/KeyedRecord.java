@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.Map;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
@@ -28,6 +29,21 @@ record KeyedRecord(
                                 .toList(),
                 hashedEntry,
                 identity);
+    }
+
+    /** Replaces the data under each key of {@code references}. */
+    KeyedRecord withReferences(Map<Bytes, Bytes> references) {
+        return references.isEmpty()
+                ? this
+                : new KeyedRecord(
+                        entries.stream().map(entry -> new Entry(entry.key(), references.getOrDefault(entry.key(), entry.data()))).toList(),
+                        hashedEntry,
+                        identity);
+    }
+
+    /** Returns the length of the data under all keys but the first. */
+    long computeCopiedLength() {
+        return entries.stream().skip(1).mapToLong(entry -> entry.data().length()).sum();
     }
 
     @Nullable

@@ -17,10 +17,7 @@ final class LookupRequest {
 
     /** The keys are headers, since proxies log URLs. */
     static LookupQuery parseQuery(Call call) {
-        // Netty maps each byte of a header to one character.
-        List<Bytes> keys = call.headers().getAll(Call.ROUTING_KEY).stream()
-                .map(header -> Bytes.wrap(header.getBytes(StandardCharsets.ISO_8859_1)))
-                .toList();
+        List<Bytes> keys = call.listRoutingKeys();
         if (keys.isEmpty() || !keys.stream().allMatch(TextBodies::isUtf8)) {
             throw new FormatException("expected the key to look up in the " + Call.ROUTING_KEY + " header, in UTF-8");
         }
@@ -31,7 +28,7 @@ final class LookupRequest {
                 call.uri().parameters().getOrDefault("member", List.of()),
                 call.uri().parameters().getOrDefault("exclude_source", List.of()),
                 !call.getBooleanParameter("complete", true),
-                call.getBooleanParameter("scan", false));
+                call.getBooleanParameter("scan", false), List.of());
     }
 
     private static @Nullable Instant parseTime(Call call, String name) {

@@ -35,8 +35,10 @@ public final class ReadEndpoints {
     private final ReceiptStore receipts;
     private final ReceiptWriter receiptWriter;
     private final LookupSessions lookups;
+    private final AccessLog accessLog;
 
-    public ReadEndpoints(AuditLogClient client, ReceiptStore receipts, ReceiptWriter receiptWriter) {
+    public ReadEndpoints(AuditLogClient client, ReceiptStore receipts, ReceiptWriter receiptWriter, AccessLog accessLog) {
+        this.accessLog = accessLog;
         this.client = client;
         this.receipts = receipts;
         this.receiptWriter = receiptWriter;
@@ -46,6 +48,10 @@ public final class ReadEndpoints {
     Reply listEntries(Call call) throws InterruptedException {
         List<LogEntry> entries = fetchEntries(call, getFirstIndex(call), getLimit(call));
         Opener opener = loadOpener();
+        // Otherwise a caller that reads to the end of the log would never reach it.
+        if (!entries.stream().allMatch(entry -> opener.open(entry).key().equals(AccessLog.KEY))) {
+            accessLog.recordAccess(call, "read", "shard", getShard(call), "first_index", entries.getFirst().getIndex(), "last_index", entries.getLast().getIndex());
+        }
         return Reply.createStreamed(Reply.NDJSON, output -> new EntryPrinter(output, opener).print(entries));
     }
 
@@ -63,6 +69,7 @@ public final class ReadEndpoints {
 
     Reply findEntries(Call call) throws InterruptedException {
         call.reservation().addForRead(READ_RESERVATION_BYTES);
+        accessLog.recordAccess(call, "lookup");
         return lookups.readPage(call, getLimit(call));
     }
 
@@ -102,6 +109,7 @@ public final class ReadEndpoints {
         if (entries.isEmpty()) {
             throw new HttpError(HttpResponseStatus.NOT_FOUND, "the log ends before that index");
         }
+        accessLog.recordAccess(call, "read", "shard", getShard(call), "index", entries.getFirst().getIndex());
         return entries.getFirst();
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.format.FormatException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -43,7 +44,7 @@ public final class Router {
     private final Callers callers;
     private final List<Route> routes = new ArrayList<>();
 
-    public Router(Callers callers, AppendEndpoints appends, ReadEndpoints reads, MonitoringEndpoints monitoring) {
+    public Router(Callers callers, AppendEndpoints appends, ReadEndpoints reads, FhirSearch search, MonitoringEndpoints monitoring) {
         this.callers = callers;
         Set<Permission> append = EnumSet.of(Permission.APPEND);
         Set<Permission> read = EnumSet.of(Permission.READ);
@@ -61,6 +62,9 @@ public final class Router {
                 DisclosureWriter.PARAMETER);
         addPostRoute("/fhir/?", append, appends::appendFhirBatch, "_format", "_pretty");
         addPostRoute("/fhir/AuditEvent", append, appends::appendAuditEvent, "_format", "_pretty");
+        String[] searchParameters = FhirSearchRequest.PARAMETERS.toArray(String[]::new);
+        addGetRoute("/fhir/AuditEvent", read, search::findEvents, searchParameters);
+        addFormRoute("/fhir/AuditEvent/_search", read, search::findEvents, searchParameters);
         addGetRoute("/fhir/AuditEvent/" + SHARD + "-" + INDEX, read, reads::readAuditEvent, "_format", "_pretty");
         addGetRoute(
                 "/fhir/metadata",
@@ -99,17 +103,15 @@ public final class Router {
                 new QueryStringDecoder(ORIGIN.matcher(request.uri()).replaceFirst("/"));
         // The codec omits the body of a response to HEAD.
         HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+        List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
             Matcher path = route.path().matcher(uri.rawPath());
             if (!path.matches()) {
                 continue;
             }
             if (!route.method().equals(method)) {
-                String allowed = route.method().equals(HttpMethod.GET) ? "GET, HEAD" : "POST";
-                throw new HttpError(
-                                HttpResponseStatus.METHOD_NOT_ALLOWED,
-                                "the method is " + request.method() + "; expected " + allowed)
-                        .withAllowedMethods(allowed);
+                allowedMethods.add(route.method().equals(HttpMethod.GET) ? "GET, HEAD" : "POST");
+                continue;
             }
             String caller =
                     route.permissions().isEmpty() ? "" : callers.authorize(request.headers(), route.permissions());
@@ -117,6 +119,11 @@ public final class Router {
             return new Match(
                     route.endpoint(),
                     new Call(caller, request.headers(), uri, path, new RequestBody(reservation), reservation));
+        }
+        if (!allowedMethods.isEmpty()) {
+            String allowed = String.join(", ", allowedMethods);
+            throw new HttpError(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method is " + request.method() + "; expected " + allowed)
+                    .withAllowedMethods(allowed);
         }
         throw new HttpError(HttpResponseStatus.NOT_FOUND, "no such path; see /openapi.yaml");
     }
@@ -131,7 +138,25 @@ public final class Router {
 
     private void addGetRoute(
             String path, Set<Permission> permissions, BlockingEndpoint endpoint, String... parameters) {
-        Endpoint scheduled = call -> CompletableFuture.supplyAsync(
+        routes.add(new Route(HttpMethod.GET, Pattern.compile(path), permissions, Set.of(parameters), scheduleEndpoint(endpoint)));
+    }
+
+    /** Adds a read whose parameters are in a form. It answers its own failures, which are no problems of a source's input. */
+    private void addFormRoute(String path, Set<Permission> permissions, BlockingEndpoint endpoint, String... parameters) {
+        BlockingEndpoint formEndpoint = call -> {
+            try {
+                Call merged = call.withFormParameters();
+                checkParameters(merged.uri(), Set.of(parameters));
+                return endpoint.serve(merged);
+            } catch (HttpError | FormatException e) {
+                return ConnectionHandler.convertFailure(e).toReply(path.startsWith("/fhir"));
+            }
+        };
+        routes.add(new Route(HttpMethod.POST, Pattern.compile(path), permissions, Set.of(parameters), scheduleEndpoint(formEndpoint)));
+    }
+
+    private static Endpoint scheduleEndpoint(BlockingEndpoint endpoint) {
+        return call -> CompletableFuture.supplyAsync(
                 () -> {
                     try {
                         return endpoint.serve(call);
@@ -140,7 +165,6 @@ public final class Router {
                     }
                 },
                 Thread::startVirtualThread);
-        routes.add(new Route(HttpMethod.GET, Pattern.compile(path), permissions, Set.of(parameters), scheduled));
     }
 
     private static void checkParameters(QueryStringDecoder uri, Set<String> known) {

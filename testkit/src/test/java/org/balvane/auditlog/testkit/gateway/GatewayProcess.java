@@ -2,6 +2,14 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.client.seal.EntryPrinter;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -195,19 +203,21 @@ final class GatewayProcess implements AutoCloseable {
         return post(path, body.getBytes(StandardCharsets.UTF_8), headers);
     }
 
-    /** Returns the entries of all members, by shard and then index. */
+    /** Returns the entries of all members, by shard and then index. It uses the gateway's client, since a request would append an entry. */
     List<JsonNode> readAllEntries() throws Exception {
-        List<JsonNode> entries = new ArrayList<>();
-        for (int shard = 0; shard < shardCount; shard++) {
-            int first = entries.size();
-            for (boolean hasMore = true; hasMore; ) {
-                HttpResponse<String> page =
-                        get("reader", "/v1/shards/" + shard + "/entries?limit=10000&from=" + (entries.size() - first));
-                assertThat(page.statusCode()).as(page.body()).isEqualTo(200);
-                hasMore = entries.addAll(page.body().lines().map(JSON::readTree).toList());
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        ClientConfig config = ClientConfig.read(getSettingsFile().resolveSibling(readSettings().client()));
+        EntryPrinter printer = new EntryPrinter(lines, config.getSealingDirectory().createOpener());
+        try (AuditLogClient client = AuditLogClient.open(config, ClientOptions.DEFAULT.withTimeout(TIMEOUT))) {
+            for (int shard = 0; shard < shardCount; shard++) {
+                try (LogReader reader = client.read(shard, ReadOptions.from(0))) {
+                    for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
+                        printer.print(page);
+                    }
+                }
             }
         }
-        return entries;
+        return lines.toString(StandardCharsets.UTF_8).lines().map(JSON::readTree).toList();
     }
 
     /** Returns the opened data of this member's entries with routing key {@code key}, in log order. */

@@ -1,0 +1,79 @@
+package org.balvane.auditlog.gateway.http;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.lookup.EventCriterion;
+import org.balvane.auditlog.client.lookup.EventCriterion.Parameter;
+import org.balvane.auditlog.client.lookup.LookupQuery;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+
+/** The parameters of a search for AuditEvents, as IHE's ITI-81 uses them. An unknown one is refused, since ignoring it would widen the answer. */
+final class FhirSearchRequest {
+    static final Set<String> PARAMETERS = listParameters();
+
+    /** A comma separates alternatives unless a backslash escapes it. */
+    private static final Pattern SEPARATOR = Pattern.compile("(?<!\\\\),");
+
+    private FhirSearchRequest() {}
+
+    private static Set<String> listParameters() {
+        Set<String> names = new TreeSet<>(List.of(
+                "patient", "patient.identifier", "date", "_lastUpdated", "member", "exclude_source", "_count", "_sort", "_summary", "_total", "_page", "_format", "_pretty"));
+        Stream.of(Parameter.values()).map(Parameter::getLabel).forEach(names::add);
+        List.copyOf(names).forEach(name -> names.add(name.replace(".identifier", ":identifier")));
+        return names;
+    }
+
+    /** The scope is {@code ownMember} unless the request names members, because the others' entries are sealed. */
+    static LookupQuery parseQuery(Map<String, List<String>> parameters, String ownMember) {
+        List<String> references = parameters.getOrDefault("patient", List.of());
+        List<String> identifiers = listValues(parameters, "patient.identifier");
+        if (references.size() + identifiers.size() > 1) {
+            throw new FormatException("the query has several patient parameters; expected one, with commas between the names of one person");
+        }
+        List<Bytes> keys = Stream.concat(
+                        references.stream()
+                                .flatMap(value -> splitAlternatives("patient", value).stream())
+                                .map(value -> value.matches("[A-Za-z0-9.-]+") ? "Patient/" + value : value),
+                        identifiers.stream()
+                                .flatMap(value -> splitAlternatives("patient.identifier", value).stream())
+                                .map(value -> value.startsWith("|") ? value.substring(1) : value))
+                .map(Bytes::fromUtf8)
+                .toList();
+        List<EventCriterion> criteria = new ArrayList<>();
+        for (Parameter parameter : Parameter.values()) {
+            listValues(parameters, parameter.getLabel())
+                    .forEach(value -> criteria.add(new EventCriterion(parameter, splitAlternatives(parameter.getLabel(), value))));
+        }
+        return LookupQuery.forEvents(keys, criteria)
+                .withEventPeriod(FhirDates.parsePeriod("date", listValues(parameters, "date")))
+                .withSavePeriod(FhirDates.parsePeriod("_lastUpdated", listValues(parameters, "_lastUpdated")))
+                .withMembers(parameters.getOrDefault("member", List.of(ownMember)).toArray(String[]::new))
+                .withExcludedSources(listValues(parameters, "exclude_source").toArray(String[]::new));
+    }
+
+    /** Clients write an identifier's parameter as a chain or with a modifier. */
+    private static List<String> listValues(Map<String, List<String>> parameters, String name) {
+        return Stream.of(name, name.replace(".identifier", ":identifier"))
+                .distinct()
+                .flatMap(spelling -> parameters.getOrDefault(spelling, List.of()).stream())
+                .toList();
+    }
+
+    private static List<String> splitAlternatives(String name, String value) {
+        List<String> alternatives = Arrays.stream(SEPARATOR.split(value, -1))
+                .map(alternative -> alternative.replaceAll("\\\\([,|$\\\\])", "$1").strip())
+                .toList();
+        if (alternatives.stream().anyMatch(alternative -> alternative.isEmpty() || alternative.endsWith("|"))) {
+            throw new FormatException(name + " has an empty value; expected a reference, VALUE or SYSTEM|VALUE");
+        }
+        return alternatives;
+    }
+}
