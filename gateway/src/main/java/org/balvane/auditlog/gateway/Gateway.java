@@ -1,8 +1,5 @@
 package org.balvane.auditlog.gateway;
 
-import org.balvane.auditlog.gateway.http.Searches;
-import org.balvane.auditlog.gateway.http.FhirSearch;
-import org.balvane.auditlog.gateway.http.AccessLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,14 +15,17 @@ import org.balvane.auditlog.client.ClientRuntime;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.gateway.http.AccessLog;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
 import org.balvane.auditlog.gateway.http.Appender;
 import org.balvane.auditlog.gateway.http.DisclosureWriter;
+import org.balvane.auditlog.gateway.http.FhirSearch;
 import org.balvane.auditlog.gateway.http.HttpListener;
 import org.balvane.auditlog.gateway.http.MonitoringEndpoints;
 import org.balvane.auditlog.gateway.http.ReadEndpoints;
 import org.balvane.auditlog.gateway.http.ReceiptWriter;
 import org.balvane.auditlog.gateway.http.Router;
+import org.balvane.auditlog.gateway.http.Searches;
 import org.balvane.auditlog.gateway.http.StatusPage;
 import org.balvane.auditlog.gateway.source.Sources;
 import org.balvane.auditlog.gateway.store.ContinuityCheck;
@@ -136,7 +136,7 @@ public final class Gateway {
                 new AppendEndpoints(
                         appender, receiptWriter, new DisclosureWriter(client, receiptWriter, files.sealer())),
                 new ReadEndpoints(client, receipts, receiptWriter, accessLog),
-new FhirSearch(new Searches(client, accessLog), settings.http().useTls()),
+                new FhirSearch(new Searches(client, accessLog), settings.http().useTls()),
                 new MonitoringEndpoints(
                         List.of(requestSpool, sourceSpool),
                         appender,

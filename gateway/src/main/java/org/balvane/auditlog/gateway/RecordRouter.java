@@ -1,24 +1,24 @@
 package org.balvane.auditlog.gateway;
 
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.client.event.EventReference;
-import java.util.stream.Collectors;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.EventExtractor;
+import org.balvane.auditlog.client.event.EventReference;
 import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
@@ -92,8 +92,11 @@ public record RecordRouter(
             content.patients().forEach(patient -> addKey(keys, patient.key(), missingKeys::add));
             keys.forEach(unusedKeys::remove);
             List<Bytes> distinctKeys = keys.size() < 2 ? keys : List.copyOf(new LinkedHashSet<>(keys));
-            boolean isEvent = extraction.isComplete() && extraction.isSplittable() && parts.size() < extraction.events().size();
-            parts.add(new Part(content, distinctKeys, firstKey, isEvent ? createReferences(content, distinctKeys) : Map.of()));
+            boolean isEvent = extraction.isComplete()
+                    && extraction.isSplittable()
+                    && parts.size() < extraction.events().size();
+            parts.add(new Part(
+                    content, distinctKeys, firstKey, isEvent ? createReferences(content, distinctKeys) : Map.of()));
         }
         if (!unusedKeys.isEmpty()) {
             missingKeys.add(
@@ -104,10 +107,13 @@ public record RecordRouter(
 
     /** The event stays under the first key and its first patient's, and under each key that a reader cannot derive from it. */
     private static Map<Bytes, Bytes> createReferences(AuditEvent event, List<Bytes> keys) {
-        if ((event.patients().size() - 1L) * event.getLength() <= MAX_COPIED_BYTES || event.getLength() > Limits.MAX_ENTRY_BYTES) {
+        if ((event.patients().size() - 1L) * event.getLength() <= MAX_COPIED_BYTES
+                || event.getLength() > Limits.MAX_ENTRY_BYTES) {
             return Map.of();
         }
-        Set<Bytes> patientKeys = event.patients().stream().map(patient -> Bytes.fromUtf8(patient.key())).collect(Collectors.toSet());
+        Set<Bytes> patientKeys = event.patients().stream()
+                .map(patient -> Bytes.fromUtf8(patient.key()))
+                .collect(Collectors.toSet());
         List<Bytes> storedKeys = keys.stream().filter(patientKeys::contains).toList();
         if (storedKeys.isEmpty()) {
             return Map.of();

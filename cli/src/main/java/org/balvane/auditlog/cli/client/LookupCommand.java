@@ -119,7 +119,8 @@ public final class LookupCommand implements Callable<Integer> {
                 members,
                 excludedSources,
                 trustsIndex && !complete && !scansAll,
-                scansAll, List.of());
+                scansAll,
+                List.of());
         try (LogSource source = sourceOptions.openSource()) {
             LookupVerdict verdict = printMatches(source, query, sourceOptions.openKeys(source));
             PrintWriter errors = spec.commandLine().getErr();

@@ -85,12 +85,16 @@ final class AtnaConverter {
 
     private void putCode(String property, String systemName, String code) {
         if (!code.isEmpty()) {
-            participant.putObject(property).put("system", TERMINOLOGY + systemName).put("code", code);
+            participant
+                    .putObject(property)
+                    .put("system", TERMINOLOGY + systemName)
+                    .put("code", code);
         }
     }
 
     private void addConcept(ObjectNode owner, String property) {
-        putCoding(owner.withArrayProperty(property).addObject().putArray("coding").addObject());
+        putCoding(
+                owner.withArrayProperty(property).addObject().putArray("coding").addObject());
     }
 
     /** DICOM and RFC 3881 name the attributes of a code differently. */

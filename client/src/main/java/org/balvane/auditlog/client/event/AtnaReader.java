@@ -46,7 +46,9 @@ final class AtnaReader {
     }
 
     static XMLStreamReader createReader(Bytes message) throws XMLStreamException {
-        return XmlReaders.createReader(ESCAPED_WHITESPACE.matcher(DecodedText.decodeCharacters(message)).replaceAll(" "));
+        return XmlReaders.createReader(ESCAPED_WHITESPACE
+                .matcher(DecodedText.decodeCharacters(message))
+                .replaceAll(" "));
     }
 
     private void readElement(XMLStreamReader reader) throws XMLStreamException {

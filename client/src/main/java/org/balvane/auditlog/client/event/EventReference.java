@@ -33,6 +33,7 @@ public record EventReference(Bytes key, Hash eventHash) {
     }
 
     public Bytes encode() {
-        return Bytes.fromUtf8(PREFIX + key.toBase64() + "\",\"sha256\":\"" + eventHash.toBytes().toBase64() + "\"}}");
+        return Bytes.fromUtf8(PREFIX + key.toBase64() + "\",\"sha256\":\""
+                + eventHash.toBytes().toBase64() + "\"}}");
     }
 }

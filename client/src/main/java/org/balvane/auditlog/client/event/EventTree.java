@@ -100,7 +100,8 @@ public record EventTree(Bytes json, JsonNode resource, JsonNode bundle) {
                 String fullUrl = entry.path("fullUrl").asString("");
                 Token address = new Token(
                         findServer(fullUrl),
-                        target.path("resourceType").asString("") + "/" + target.path("id").asString(""),
+                        target.path("resourceType").asString("") + "/"
+                                + target.path("id").asString(""),
                         true);
                 if (fullUrl.equals(url) || address.equals(reference)) {
                     if (target.has("id") && !address.equals(reference)) {
@@ -113,7 +114,8 @@ public record EventTree(Bytes json, JsonNode resource, JsonNode bundle) {
     }
 
     private static void addIdentifiers(JsonNode owner, List<Token> tokens) {
-        selectElements(owner, "identifier").forEach(identifier -> addValue(identifier.path("value"), identifier, tokens));
+        selectElements(owner, "identifier")
+                .forEach(identifier -> addValue(identifier.path("value"), identifier, tokens));
     }
 
     private static void addValue(JsonNode value, JsonNode owner, List<Token> tokens) {

@@ -28,7 +28,8 @@ final class CriteriaMatcher {
         this.criteria = criteria;
         literals = criteria.stream()
                 .map(criterion -> criterion.values().stream()
-                        .map(value -> new PatientId(Token.parseReference(value, null).value(), null))
+                        .map(value ->
+                                new PatientId(Token.parseReference(value, null).value(), null))
                         .toList())
                 .toList();
         agentTexts = criteria.stream()
@@ -58,7 +59,8 @@ final class CriteriaMatcher {
         List<Finding> findings = new ArrayList<>();
         for (int index = 0; index < extraction.events().size(); index++) {
             AuditEvent event = extraction.events().get(index);
-            Candidate candidate = new Candidate(isWhole ? data : event.data(), isWhole ? null : index, event.time(), null);
+            Candidate candidate =
+                    new Candidate(isWhole ? data : event.data(), isWhole ? null : index, event.time(), null);
             compareEvent(EventTree.parse(event), candidate, memberName).forEach(findings::add);
         }
         return findings;
@@ -80,14 +82,16 @@ final class CriteriaMatcher {
         if (event == null) {
             return Stream.of(Caveat.create(Kind.NO_EVENT, null, candidate.time()));
         }
-        if (criteria.stream().anyMatch(criterion -> criterion.findTokens(event, false).isEmpty())) {
+        if (criteria.stream()
+                .anyMatch(criterion -> criterion.findTokens(event, false).isEmpty())) {
             return Stream.of();
         }
         Origin origin = candidate.origin();
         for (EventCriterion criterion : criteria) {
             List<Token> tokens = criterion.findTokens(event, true);
             if (tokens.isEmpty()) {
-                String detail = "no server or system stated for " + criterion.parameter().getLabel();
+                String detail = "no server or system stated for "
+                        + criterion.parameter().getLabel();
                 return Stream.of(new Caveat(Kind.AMBIGUOUS, null, detail, candidate.time(), null));
             }
             if (origin == null && memberName != null && tokens.stream().allMatch(criterion::isUnqualified)) {

@@ -83,16 +83,21 @@ public record EventCriterion(Parameter parameter, List<String> values) {
         int separatorIndex = value.indexOf('|');
         if (token.value().equals(value) || separatorIndex <= 0) {
             return token.value().equals(value)
-                    || (separatorIndex == 0 && token.system() == null && token.value().equals(value.substring(1)));
+                    || (separatorIndex == 0
+                            && token.system() == null
+                            && token.value().equals(value.substring(1)));
         }
         Token expected = new Token(value.substring(0, separatorIndex), value.substring(separatorIndex + 1), false);
         // The system of a bare code follows from its element.
-        boolean isBareCode = token.system() == null && (parameter == Parameter.ACTION || parameter == Parameter.OUTCOME);
+        boolean isBareCode =
+                token.system() == null && (parameter == Parameter.ACTION || parameter == Parameter.OUTCOME);
         return token.value().equals(expected.value()) && (isBareCode || matchesSystem(token, expected, isCertain));
     }
 
     private static boolean matchesSystem(Token token, Token expected, boolean isCertain) {
-        return expected.system() == null || expected.system().equals(token.system()) || (!isCertain && token.system() == null);
+        return expected.system() == null
+                || expected.system().equals(token.system())
+                || (!isCertain && token.system() == null);
     }
 
     @Override

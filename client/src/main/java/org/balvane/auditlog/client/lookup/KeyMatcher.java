@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client.lookup;
 
-import org.balvane.auditlog.client.event.EventReference;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.EventExtractor;
+import org.balvane.auditlog.client.event.EventReference;
 import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.event.TimeSpan;

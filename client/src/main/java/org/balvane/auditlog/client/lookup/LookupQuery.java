@@ -26,7 +26,7 @@ public record LookupQuery(
         List<String> excludedSources,
         boolean trustsIndex,
         boolean scansAll,
- List<EventCriterion> criteria) {
+        List<EventCriterion> criteria) {
     /** In {@link #excludedSources}, stands for every source. */
     public static final String ALL_SOURCES = "*";
 
@@ -71,11 +71,19 @@ public record LookupQuery(
 
     public LookupQuery withMembers(String... namesOrNumbers) {
         return new LookupQuery(
-                keys, eventPeriod, savePeriod, List.of(namesOrNumbers), excludedSources, trustsIndex, scansAll, criteria);
+                keys,
+                eventPeriod,
+                savePeriod,
+                List.of(namesOrNumbers),
+                excludedSources,
+                trustsIndex,
+                scansAll,
+                criteria);
     }
 
     public LookupQuery withExcludedSources(String... sources) {
-        return new LookupQuery(keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex, scansAll, criteria);
+        return new LookupQuery(
+                keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex, scansAll, criteria);
     }
 
     public LookupQuery withTrustedIndex() {

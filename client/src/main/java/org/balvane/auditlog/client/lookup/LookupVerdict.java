@@ -94,7 +94,9 @@ public record LookupVerdict(
                                 ", the end of the archive at log time " + EntryFormat.formatTime(end.toEpochMilli()))
                         .orElse("")
                 + formatMethod()
-                + formatNames(", with ", query.criteria().stream().map(EventCriterion::toString).toList())
+                + formatNames(
+                        ", with ",
+                        query.criteria().stream().map(EventCriterion::toString).toList())
                 + formatNames(", only of the members ", query.members())
                 + query.eventPeriod().formatBounds(", that happened")
                 + query.savePeriod().formatBounds(", saved")

@@ -117,7 +117,9 @@ final class MatchCollector {
                 id.contentHash(), _ -> candidate.data().copy());
         Bytes key = view.key().copy();
         // The key of an entry with several events may be another patient's.
-        Bytes shownKey = candidate.eventIndex() == null || routingKeys.contains(key) ? key : routingKeys.stream().findFirst().orElse(Bytes.EMPTY);
+        Bytes shownKey = candidate.eventIndex() == null || routingKeys.contains(key)
+                ? key
+                : routingKeys.stream().findFirst().orElse(Bytes.EMPTY);
         deferredMatches.add(new Deferred(
                 new Match(metadata, new EntryView(view.seal(), shownKey, data)),
                 new Copy(id, key),

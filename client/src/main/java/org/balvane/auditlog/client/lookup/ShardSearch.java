@@ -60,7 +60,8 @@ public final class ShardSearch {
         this.classifier = classifier;
         this.collector = collector;
         this.omissions = omissions;
-        isKeyShard = !query.keys().isEmpty() && shard == Entry.computeShard(query.keys().getFirst(), shardCount);
+        isKeyShard = !query.keys().isEmpty()
+                && shard == Entry.computeShard(query.keys().getFirst(), shardCount);
     }
 
     public int getShard() {

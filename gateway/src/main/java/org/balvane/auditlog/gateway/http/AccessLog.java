@@ -42,13 +42,15 @@ public final class AccessLog {
         call.uri()
                 .parameters()
                 .forEach((name, values) -> values.forEach(value -> parameters.add(encodeParameter(name, value))));
-        Access access = new Access(Instant.now(), call.caller(), operation, parameters.build().collect(Collectors.joining("&")));
+        Access access = new Access(
+                Instant.now(), call.caller(), operation, parameters.build().collect(Collectors.joining("&")));
         try {
             Entry entry = files.sealing().apply(new Entry(KEY, Bytes.wrap(Json.formatLine(access))));
             var _ = spool.offer(List.of(new Spool.Group(List.of(entry), null)))
                     .get(files.settings().http().timeoutSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException e) {
-            throw createError(String.valueOf(e.getCause() == null ? null : e.getCause().getMessage()));
+            throw createError(
+                    String.valueOf(e.getCause() == null ? null : e.getCause().getMessage()));
         } catch (UncheckedIOException e) {
             throw createError(String.valueOf(e.getMessage()));
         } catch (TimeoutException _) {
@@ -61,6 +63,7 @@ public final class AccessLog {
     }
 
     private static HttpError createError(String cause) {
-        return new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, "the read cannot be logged, so it is refused: " + cause);
+        return new HttpError(
+                HttpResponseStatus.SERVICE_UNAVAILABLE, "the read cannot be logged, so it is refused: " + cause);
     }
 }

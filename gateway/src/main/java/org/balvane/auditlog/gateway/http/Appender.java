@@ -299,9 +299,8 @@ public final class Appender {
             return CompletableFuture.supplyAsync(
                     () -> findPositionsUnderInvalidKey(records, idempotency), Thread::startVirtualThread);
         }
-        long copiedBytes = records.stream()
-                .mapToLong(KeyedRecord::computeCopiedLength)
-                .sum();
+        long copiedBytes =
+                records.stream().mapToLong(KeyedRecord::computeCopiedLength).sum();
         if (copiedBytes > MAX_COPIED_BYTES) {
             throw new HttpError(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.Map;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
@@ -97,7 +97,7 @@ final class BatchBuilder {
             addSlices(
                     data,
                     limitKeys(data, part),
-part.references(),
+                    part.references(),
                     Objects.requireNonNullElseGet(part.senderKey(), call::getDefaultKey),
                     part.content().id() == null ? partIdentity : Idempotency.computeForRecord(call.caller(), data));
         }
@@ -121,7 +121,12 @@ part.references(),
     }
 
     /** Adds {@code data}, as consecutive slices if it cannot be one entry. */
-    private void addSlices(Bytes data, List<Bytes> keys, Map<Bytes, Bytes> references, Bytes hashedKey, @Nullable Idempotency identity) {
+    private void addSlices(
+            Bytes data,
+            List<Bytes> keys,
+            Map<Bytes, Bytes> references,
+            Bytes hashedKey,
+            @Nullable Idempotency identity) {
         if (data.length() > Limits.MAX_ENTRY_BYTES) {
             problems.reportProblem(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(data.length()));

@@ -54,12 +54,20 @@ record Call(
     Call withFormParameters() {
         Bytes form = decodeBody();
         if (form.length() > 0 && !getMediaType().equals(FORM_MEDIA_TYPE)) {
-            throw new HttpError(HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "Content-Type is '" + getMediaType() + "'; expected " + FORM_MEDIA_TYPE);
+            throw new HttpError(
+                    HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+                    "Content-Type is '" + getMediaType() + "'; expected " + FORM_MEDIA_TYPE);
         }
         FormatException.checkRange("the length of the form", form.length(), 0, MAX_FORM_BYTES);
-        return new Call(caller, headers, new QueryStringDecoder("?" + uri.rawQuery() + "&" + form.toUtf8().strip()), path, rawBody, reservation);
+        return new Call(
+                caller,
+                headers,
+                new QueryStringDecoder(
+                        "?" + uri.rawQuery() + "&" + form.toUtf8().strip()),
+                path,
+                rawBody,
+                reservation);
     }
-
 
     /** No command could look up a key in another encoding than UTF-8. */
     boolean hasValidRoutingKey() {

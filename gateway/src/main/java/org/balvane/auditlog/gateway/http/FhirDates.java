@@ -68,6 +68,9 @@ final class FhirDates {
             return start.plus(1, fields.group(6) != null ? ChronoUnit.SECONDS : ChronoUnit.MINUTES);
         }
         return start.plus(
-                1, fields.group(4) != null ? ChronoUnit.DAYS : fields.group(3) != null ? ChronoUnit.MONTHS : ChronoUnit.YEARS);
+                1,
+                fields.group(4) != null
+                        ? ChronoUnit.DAYS
+                        : fields.group(3) != null ? ChronoUnit.MONTHS : ChronoUnit.YEARS);
     }
 }

@@ -53,14 +53,16 @@ public final class FhirSearch {
             throw new FormatException("_page is malformed; expected the value in a searchset's link");
         }
         SearchResult result = page == null
-                ? searches.runSearch(call, FhirSearchRequest.parseQuery(call.uri().parameters(), searches.getOwnMemberName()))
+                ? searches.runSearch(
+                        call, FhirSearchRequest.parseQuery(call.uri().parameters(), searches.getOwnMemberName()))
                 : searches.readResult(call, position.group(1), "search_page");
         List<Event> events = isDescending ? result.events().reversed() : result.events();
         int firstIndex = page == null ? 0 : Math.min(events.size(), Integer.parseInt(position.group(2)));
         call.reservation().addForRead(PAGE_RESERVATION_BYTES);
 
         String origin = formatOrigin(call);
-        ObjectNode bundle = JsonNodeFactory.instance.objectNode()
+        ObjectNode bundle = JsonNodeFactory.instance
+                .objectNode()
                 .put("resourceType", "Bundle")
                 .put("type", "searchset")
                 .put("timestamp", result.time().toString())
@@ -69,13 +71,19 @@ public final class FhirSearch {
         addLink(links, "self", formatUrl(origin, call.uri().parameters()));
         ArrayNode entries = bundle.putArray("entry");
         int index = firstIndex;
-        for (long byteCount = 0; index < Math.min(events.size(), firstIndex + count) && byteCount < MAX_PAGE_BYTES; index++) {
+        for (long byteCount = 0;
+                index < Math.min(events.size(), firstIndex + count) && byteCount < MAX_PAGE_BYTES;
+                index++) {
             addMatch(entries, events.get(index), origin);
             byteCount += events.get(index).data().length();
         }
         if (count > 0 && index < events.size()) {
             // The link names no patient, since proxies log URLs.
-            addLink(links, "next", origin + PATH + "?_page=" + result.id() + "." + index + "&_count=" + count + (isDescending ? "&_sort=-date" : ""));
+            addLink(
+                    links,
+                    "next",
+                    origin + PATH + "?_page=" + result.id() + "." + index + "&_count=" + count
+                            + (isDescending ? "&_sort=-date" : ""));
         }
         addEntry(entries, result.id(), "outcome").set("resource", createOutcome(result));
         byte[] body = (bundle + "\n").getBytes(StandardCharsets.UTF_8);
@@ -97,11 +105,16 @@ public final class FhirSearch {
         String position = stored.shard() + "-" + stored.index();
         ObjectNode entry = addEntry(entries, origin + "/" + position + "/" + stored.eventIndex(), "match");
         addLink(entry.putArray("link"), "via", origin + "/v1/shards/" + stored.shard() + "/entries/" + stored.index());
-        entry.putRawValue("resource", new RawValue(Objects.requireNonNull(EventTree.parseRecord(event.data())).json().toUtf8()));
+        entry.putRawValue(
+                "resource",
+                new RawValue(Objects.requireNonNull(EventTree.parseRecord(event.data()))
+                        .json()
+                        .toUtf8()));
     }
 
     private static ObjectNode addEntry(ArrayNode entries, String name, String mode) {
-        ObjectNode entry = entries.addObject().put("fullUrl", "urn:uuid:" + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
+        ObjectNode entry = entries.addObject()
+                .put("fullUrl", "urn:uuid:" + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
         entry.putObject("search").put("mode", mode);
         return entry;
     }
@@ -133,7 +146,8 @@ public final class FhirSearch {
     private String formatOrigin(Call call) {
         String host = call.headers().get(HttpHeaderNames.HOST);
         if (host == null) {
-            throw new HttpError(HttpResponseStatus.BAD_REQUEST, "expected a Host header, for the links of the searchset");
+            throw new HttpError(
+                    HttpResponseStatus.BAD_REQUEST, "expected a Host header, for the links of the searchset");
         }
         return (usesTls || call.headers().contains("X-Forwarded-Proto", "https", true) ? "https://" : "http://") + host;
     }

@@ -25,7 +25,19 @@ final class FhirSearchRequest {
 
     private static Set<String> listParameters() {
         Set<String> names = new TreeSet<>(List.of(
-                "patient", "patient.identifier", "date", "_lastUpdated", "member", "exclude_source", "_count", "_sort", "_summary", "_total", "_page", "_format", "_pretty"));
+                "patient",
+                "patient.identifier",
+                "date",
+                "_lastUpdated",
+                "member",
+                "exclude_source",
+                "_count",
+                "_sort",
+                "_summary",
+                "_total",
+                "_page",
+                "_format",
+                "_pretty"));
         Stream.of(Parameter.values()).map(Parameter::getLabel).forEach(names::add);
         List.copyOf(names).forEach(name -> names.add(name.replace(".identifier", ":identifier")));
         return names;
@@ -36,7 +48,8 @@ final class FhirSearchRequest {
         List<String> references = parameters.getOrDefault("patient", List.of());
         List<String> identifiers = listValues(parameters, "patient.identifier");
         if (references.size() + identifiers.size() > 1) {
-            throw new FormatException("the query has several patient parameters; expected one, with commas between the names of one person");
+            throw new FormatException(
+                    "the query has several patient parameters; expected one, with commas between the names of one person");
         }
         List<Bytes> keys = Stream.concat(
                         references.stream()
@@ -50,12 +63,14 @@ final class FhirSearchRequest {
         List<EventCriterion> criteria = new ArrayList<>();
         for (Parameter parameter : Parameter.values()) {
             listValues(parameters, parameter.getLabel())
-                    .forEach(value -> criteria.add(new EventCriterion(parameter, splitAlternatives(parameter.getLabel(), value))));
+                    .forEach(value -> criteria.add(
+                            new EventCriterion(parameter, splitAlternatives(parameter.getLabel(), value))));
         }
         return LookupQuery.forEvents(keys, criteria)
                 .withEventPeriod(FhirDates.parsePeriod("date", listValues(parameters, "date")))
                 .withSavePeriod(FhirDates.parsePeriod("_lastUpdated", listValues(parameters, "_lastUpdated")))
-                .withMembers(parameters.getOrDefault("member", List.of(ownMember)).toArray(String[]::new))
+                .withMembers(
+                        parameters.getOrDefault("member", List.of(ownMember)).toArray(String[]::new))
                 .withExcludedSources(listValues(parameters, "exclude_source").toArray(String[]::new));
     }
 
@@ -69,7 +84,8 @@ final class FhirSearchRequest {
 
     private static List<String> splitAlternatives(String name, String value) {
         List<String> alternatives = Arrays.stream(SEPARATOR.split(value, -1))
-                .map(alternative -> alternative.replaceAll("\\\\([,|$\\\\])", "$1").strip())
+                .map(alternative ->
+                        alternative.replaceAll("\\\\([,|$\\\\])", "$1").strip())
                 .toList();
         if (alternatives.stream().anyMatch(alternative -> alternative.isEmpty() || alternative.endsWith("|"))) {
             throw new FormatException(name + " has an empty value; expected a reference, VALUE or SYSTEM|VALUE");

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.store.Idempotency;
@@ -36,14 +36,20 @@ record KeyedRecord(
         return references.isEmpty()
                 ? this
                 : new KeyedRecord(
-                        entries.stream().map(entry -> new Entry(entry.key(), references.getOrDefault(entry.key(), entry.data()))).toList(),
+                        entries.stream()
+                                .map(entry ->
+                                        new Entry(entry.key(), references.getOrDefault(entry.key(), entry.data())))
+                                .toList(),
                         hashedEntry,
                         identity);
     }
 
     /** Returns the length of the data under all keys but the first. */
     long computeCopiedLength() {
-        return entries.stream().skip(1).mapToLong(entry -> entry.data().length()).sum();
+        return entries.stream()
+                .skip(1)
+                .mapToLong(entry -> entry.data().length())
+                .sum();
     }
 
     @Nullable

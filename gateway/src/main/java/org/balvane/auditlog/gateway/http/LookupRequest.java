@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -28,7 +27,8 @@ final class LookupRequest {
                 call.uri().parameters().getOrDefault("member", List.of()),
                 call.uri().parameters().getOrDefault("exclude_source", List.of()),
                 !call.getBooleanParameter("complete", true),
-                call.getBooleanParameter("scan", false), List.of());
+                call.getBooleanParameter("scan", false),
+                List.of());
     }
 
     private static @Nullable Instant parseTime(Call call, String name) {

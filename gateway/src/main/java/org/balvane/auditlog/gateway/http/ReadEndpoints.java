@@ -37,7 +37,8 @@ public final class ReadEndpoints {
     private final LookupSessions lookups;
     private final AccessLog accessLog;
 
-    public ReadEndpoints(AuditLogClient client, ReceiptStore receipts, ReceiptWriter receiptWriter, AccessLog accessLog) {
+    public ReadEndpoints(
+            AuditLogClient client, ReceiptStore receipts, ReceiptWriter receiptWriter, AccessLog accessLog) {
         this.accessLog = accessLog;
         this.client = client;
         this.receipts = receipts;
@@ -50,7 +51,15 @@ public final class ReadEndpoints {
         Opener opener = loadOpener();
         // Otherwise a caller that reads to the end of the log would never reach it.
         if (!entries.stream().allMatch(entry -> opener.open(entry).key().equals(AccessLog.KEY))) {
-            accessLog.recordAccess(call, "read", "shard", getShard(call), "first_index", entries.getFirst().getIndex(), "last_index", entries.getLast().getIndex());
+            accessLog.recordAccess(
+                    call,
+                    "read",
+                    "shard",
+                    getShard(call),
+                    "first_index",
+                    entries.getFirst().getIndex(),
+                    "last_index",
+                    entries.getLast().getIndex());
         }
         return Reply.createStreamed(Reply.NDJSON, output -> new EntryPrinter(output, opener).print(entries));
     }
@@ -109,7 +118,13 @@ public final class ReadEndpoints {
         if (entries.isEmpty()) {
             throw new HttpError(HttpResponseStatus.NOT_FOUND, "the log ends before that index");
         }
-        accessLog.recordAccess(call, "read", "shard", getShard(call), "index", entries.getFirst().getIndex());
+        accessLog.recordAccess(
+                call,
+                "read",
+                "shard",
+                getShard(call),
+                "index",
+                entries.getFirst().getIndex());
         return entries.getFirst();
     }
 

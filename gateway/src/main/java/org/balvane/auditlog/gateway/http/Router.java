@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.format.FormatException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.GatewaySettings.Permission;
 
 /** The routes of openapi.yaml, with the permissions that each accepts. */
@@ -44,7 +44,12 @@ public final class Router {
     private final Callers callers;
     private final List<Route> routes = new ArrayList<>();
 
-    public Router(Callers callers, AppendEndpoints appends, ReadEndpoints reads, FhirSearch search, MonitoringEndpoints monitoring) {
+    public Router(
+            Callers callers,
+            AppendEndpoints appends,
+            ReadEndpoints reads,
+            FhirSearch search,
+            MonitoringEndpoints monitoring) {
         this.callers = callers;
         Set<Permission> append = EnumSet.of(Permission.APPEND);
         Set<Permission> read = EnumSet.of(Permission.READ);
@@ -122,7 +127,9 @@ public final class Router {
         }
         if (!allowedMethods.isEmpty()) {
             String allowed = String.join(", ", allowedMethods);
-            throw new HttpError(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method is " + request.method() + "; expected " + allowed)
+            throw new HttpError(
+                            HttpResponseStatus.METHOD_NOT_ALLOWED,
+                            "the method is " + request.method() + "; expected " + allowed)
                     .withAllowedMethods(allowed);
         }
         throw new HttpError(HttpResponseStatus.NOT_FOUND, "no such path; see /openapi.yaml");
@@ -138,11 +145,13 @@ public final class Router {
 
     private void addGetRoute(
             String path, Set<Permission> permissions, BlockingEndpoint endpoint, String... parameters) {
-        routes.add(new Route(HttpMethod.GET, Pattern.compile(path), permissions, Set.of(parameters), scheduleEndpoint(endpoint)));
+        routes.add(new Route(
+                HttpMethod.GET, Pattern.compile(path), permissions, Set.of(parameters), scheduleEndpoint(endpoint)));
     }
 
     /** Adds a read whose parameters are in a form. It answers its own failures, which are no problems of a source's input. */
-    private void addFormRoute(String path, Set<Permission> permissions, BlockingEndpoint endpoint, String... parameters) {
+    private void addFormRoute(
+            String path, Set<Permission> permissions, BlockingEndpoint endpoint, String... parameters) {
         BlockingEndpoint formEndpoint = call -> {
             try {
                 Call merged = call.withFormParameters();
@@ -152,7 +161,12 @@ public final class Router {
                 return ConnectionHandler.convertFailure(e).toReply(path.startsWith("/fhir"));
             }
         };
-        routes.add(new Route(HttpMethod.POST, Pattern.compile(path), permissions, Set.of(parameters), scheduleEndpoint(formEndpoint)));
+        routes.add(new Route(
+                HttpMethod.POST,
+                Pattern.compile(path),
+                permissions,
+                Set.of(parameters),
+                scheduleEndpoint(formEndpoint)));
     }
 
     private static Endpoint scheduleEndpoint(BlockingEndpoint endpoint) {

@@ -22,7 +22,9 @@ record SearchResult(
     record Event(EntryMetadata entry, Bytes data, @Nullable Instant time) {}
 
     long computeByteCount() {
-        return events.stream().mapToLong(event -> event.data().length() + EVENT_OVERHEAD_BYTES).sum()
+        return events.stream()
+                        .mapToLong(event -> event.data().length() + EVENT_OVERHEAD_BYTES)
+                        .sum()
                 + 16L * EVENT_OVERHEAD_BYTES * (1 + verdict.omissions().size());
     }
 

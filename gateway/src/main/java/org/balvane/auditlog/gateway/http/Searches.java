@@ -54,12 +54,17 @@ public final class Searches {
     }
 
     String getOwnMemberName() {
-        return client.getConfigurations().getNewest().members().get(client.getConfig().getHomeMember()).name();
+        return client.getConfigurations()
+                .getNewest()
+                .members()
+                .get(client.getConfig().getHomeMember())
+                .name();
     }
 
     SearchResult runSearch(Call call, LookupQuery query) throws InterruptedException {
         if (!permits.tryAcquire(ADMISSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-            throw new HttpError(HttpResponseStatus.TOO_MANY_REQUESTS, MAX_RUNNING_COUNT + " other searches are running");
+            throw new HttpError(
+                    HttpResponseStatus.TOO_MANY_REQUESTS, MAX_RUNNING_COUNT + " other searches are running");
         }
         String id = UUID.randomUUID().toString();
         FutureTask<SearchResult> search = new FutureTask<>(() -> collectResult(id, call.caller(), query));
@@ -74,7 +79,8 @@ public final class Searches {
         } catch (TimeoutException _) {
             throw new HttpError(
                     HttpResponseStatus.UNPROCESSABLE_ENTITY,
-                    "the search took over " + SEARCH_TIMEOUT.toMinutes() + " minutes; limit the range of the log with _lastUpdated");
+                    "the search took over " + SEARCH_TIMEOUT.toMinutes()
+                            + " minutes; limit the range of the log with _lastUpdated");
         } finally {
             search.cancel(true);
             permits.release();
@@ -88,7 +94,8 @@ public final class Searches {
             result = results.get(id);
         }
         if (result == null || !result.caller().equals(call.caller())) {
-            throw new HttpError(HttpResponseStatus.GONE, "the gateway no longer has this search's result; repeat the search");
+            throw new HttpError(
+                    HttpResponseStatus.GONE, "the gateway no longer has this search's result; repeat the search");
         }
         accessLog.recordAccess(call, operation, "search", id);
         return result;
@@ -113,7 +120,8 @@ public final class Searches {
         while (keptBytes > MAX_KEPT_BYTES) {
             removeResult(results.firstEntry().getKey());
         }
-        CompletableFuture.delayedExecutor(RESULT_LIFETIME.toMillis(), TimeUnit.MILLISECONDS).execute(() -> removeResult(id));
+        CompletableFuture.delayedExecutor(RESULT_LIFETIME.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> removeResult(id));
         return result;
     }
 

@@ -60,7 +60,8 @@ final class SourceBatch {
                 data, router.keyPointer() == null ? MissingNode.getInstance() : parseRecord(data), key);
         routing.missingKeys().forEach(this::reportMissingKey);
         long routedBytes = routing.parts().stream()
-                .mapToLong(part -> part.computeStoredLength() + (long) part.keys().size() * MAX_ENVELOPE_BYTES)
+                .mapToLong(
+                        part -> part.computeStoredLength() + (long) part.keys().size() * MAX_ENVELOPE_BYTES)
                 .sum();
         if ((routedBytes > data.length() + MAX_ENVELOPE_BYTES && byteCount + routedBytes > MAX_BYTES)
                 || routing.parts().stream().anyMatch(part -> part.content().getLength() > Limits.MAX_ENTRY_BYTES)) {

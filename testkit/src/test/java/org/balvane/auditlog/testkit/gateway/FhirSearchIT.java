@@ -58,26 +58,38 @@ final class FhirSearchIT {
                         """).start();
         List<String> events = new ArrayList<>();
         for (int day = 25; day >= 1; day--) {
-            events.add(createEvent("day-" + day, day, "Practitioner/" + day % 2, List.of("Patient/17", "Patient/other")));
+            events.add(
+                    createEvent("day-" + day, day, "Practitioner/" + day % 2, List.of("Patient/17", "Patient/other")));
         }
         events.add(createEvent("unrelated", 5, "Practitioner/10", List.of("Patient/170")));
         events.add(createEvent("server-a", 5, "https://a/fhir/Practitioner/twin", List.of("Patient/a")));
         events.add(createEvent("server-b", 5, "https://b/fhir/Practitioner/twin", List.of("Patient/b")));
-        events.add(createEvent("bulk", 26, "Device/exporter", IntStream.range(0, 2500).mapToObj(index -> "Patient/bulk-" + index).toList()));
+        events.add(createEvent(
+                "bulk",
+                26,
+                "Device/exporter",
+                IntStream.range(0, 2500)
+                        .mapToObj(index -> "Patient/bulk-" + index)
+                        .toList()));
         events.add("""
                 {"resourceType":"Bundle","type":"collection","entry":[{"fullUrl":"urn:uuid:1","resource":{"resourceType":"Practitioner",\
-                "id":"bundled","identifier":[{"system":"urn:staff","value":"9"}]}},{"resource":%s}]}""".formatted(
-                        createEvent("in-bundle", 27, "urn:uuid:1", List.of("Patient/c"))));
-        assertThat(gateway.post("/v1/batches", String.join("\n", events), "Content-Type", "application/x-ndjson").statusCode()).isEqualTo(200);
+                "id":"bundled","identifier":[{"system":"urn:staff","value":"9"}]}},{"resource":%s}]}""".formatted(createEvent("in-bundle", 27, "urn:uuid:1", List.of("Patient/c"))));
+        assertThat(gateway.post("/v1/batches", String.join("\n", events), "Content-Type", "application/x-ndjson")
+                        .statusCode())
+                .isEqualTo(200);
         assertThat(gateway.post("/v1/entries", ATNA_MESSAGE).statusCode()).isEqualTo(201);
-        assertThat(gateway.post("/v1/entries", "Practitioner/text read it", "Routing-Key", "Patient/text").statusCode()).isEqualTo(201);
+        assertThat(gateway.post("/v1/entries", "Practitioner/text read it", "Routing-Key", "Patient/text")
+                        .statusCode())
+                .isEqualTo(201);
         try (GatewayProcess other = new GatewayProcess(cluster, 1, "http.timeout_seconds = 60").start()) {
-            assertThat(other.post("/v1/entries", events.getFirst()).statusCode()).isEqualTo(201);
+            assertThat(other.post("/v1/entries", events.getFirst()).statusCode())
+                    .isEqualTo(201);
         }
         FhirContext context = FhirContext.forR4().setParserErrorHandler(new StrictErrorHandler());
         context.getParserOptions().setOverrideResourceIdWithBundleEntryFullUrl(false);
         context.getRestfulClientFactory().setSocketTimeout(120_000);
-        hapi = context.newRestfulGenericClient("http://127.0.0.1:" + gateway.readSettings().http().port() + "/fhir");
+        hapi = context.newRestfulGenericClient(
+                "http://127.0.0.1:" + gateway.readSettings().http().port() + "/fhir");
         hapi.registerInterceptor(new BearerTokenAuthInterceptor(gateway.readToken("reader")));
     }
 
@@ -101,7 +113,9 @@ final class FhirSearchIT {
             List<String> ids = new ArrayList<>();
             while (true) {
                 assertThat(page.getTotal()).isEqualTo(22);
-                assertThat(((OperationOutcome) page.getEntry().getLast().getResource()).getIssueFirstRep().getDiagnostics())
+                assertThat(((OperationOutcome) page.getEntry().getLast().getResource())
+                                .getIssueFirstRep()
+                                .getDiagnostics())
                         .endsWith("provably complete");
                 page.getEntry().stream()
                         .filter(entry -> entry.getSearch().getMode() == Bundle.SearchEntryMode.MATCH)
@@ -111,7 +125,10 @@ final class FhirSearchIT {
                 }
                 page = hapi.loadPage().next(page).execute();
             }
-            assertThat(ids).isEqualTo(IntStream.rangeClosed(3, 24).mapToObj(day -> "day-" + day).toList());
+            assertThat(ids)
+                    .isEqualTo(IntStream.rangeClosed(3, 24)
+                            .mapToObj(day -> "day-" + day)
+                            .toList());
         }
     }
 
@@ -127,7 +144,8 @@ final class FhirSearchIT {
         AuditEvent event = (AuditEvent) page.getEntryFirstRep().getResource();
         assertThat(event.getAgentFirstRep().getName()).isEqualTo("Zo\u00eb <b>");
         assertThat(event.getAction()).isEqualTo(AuditEvent.AuditEventAction.R);
-        assertThat(event.getEntityFirstRep().getWhat().getIdentifier().getValue()).isEqualTo("7");
+        assertThat(event.getEntityFirstRep().getWhat().getIdentifier().getValue())
+                .isEqualTo("7");
     }
 
     @ParameterizedTest
@@ -151,12 +169,18 @@ final class FhirSearchIT {
     void returnsTheMatchesAndTheVerdict(String query, String expectedIds, String expectedVerdict) throws Exception {
         JsonNode bundle = fetchBundle(query);
 
-        List<JsonNode> resources = bundle.get("entry").valueStream().map(entry -> entry.get("resource")).toList();
-        assertThat(resources.subList(0, resources.size() - 1).stream().map(event -> event.get("id").asString()).collect(Collectors.joining(" ")))
+        List<JsonNode> resources = bundle.get("entry")
+                .valueStream()
+                .map(entry -> entry.get("resource"))
+                .toList();
+        assertThat(resources.subList(0, resources.size() - 1).stream()
+                        .map(event -> event.get("id").asString())
+                        .collect(Collectors.joining(" ")))
                 .isEqualTo(expectedIds);
         JsonNode issue = resources.getLast().at("/issue/0");
         assertThat(issue.get("diagnostics").asString()).contains(expectedVerdict);
-        assertThat(issue.get("code").asString()).isEqualTo(expectedVerdict.equals("provably complete") ? "informational" : "incomplete");
+        assertThat(issue.get("code").asString())
+                .isEqualTo(expectedVerdict.equals("provably complete") ? "informational" : "incomplete");
     }
 
     @ParameterizedTest
@@ -190,7 +214,11 @@ final class FhirSearchIT {
 
     @Test
     void onlyItsCallerGetsTheNextPage() throws Exception {
-        String next = "/fhir/AuditEvent?" + URI.create(fetchBundle("patient=17&_count=1").at("/link/1/url").asString()).getRawQuery();
+        String next = "/fhir/AuditEvent?"
+                + URI.create(fetchBundle("patient=17&_count=1")
+                                .at("/link/1/url")
+                                .asString())
+                        .getRawQuery();
 
         assertThat(next).doesNotContain("patient");
         assertThat(gateway.get("monitor", next).statusCode()).isEqualTo(410);
@@ -200,12 +228,19 @@ final class FhirSearchIT {
 
     @Test
     void everyReadIsLoggedWithItsCallerAndChangesNoAnswer() throws Exception {
-        for (String path : List.of("/fhir/AuditEvent?patient=Patient/170", "/v1/shards/0/entries/0", "/v1/shards/1/disclosures/1", "/v1/shards/0/entries?limit=3")) {
+        for (String path : List.of(
+                "/fhir/AuditEvent?patient=Patient/170",
+                "/v1/shards/0/entries/0",
+                "/v1/shards/1/disclosures/1",
+                "/v1/shards/0/entries?limit=3")) {
             assertThat(gateway.get("monitor", path).statusCode()).as(path).isEqualTo(200);
         }
-        assertThat(gateway.send(gateway.createRequest("monitor", "/v1/lookup").header("Routing-Key", "Patient/170")).statusCode()).isEqualTo(200);
+        assertThat(gateway.send(gateway.createRequest("monitor", "/v1/lookup").header("Routing-Key", "Patient/170"))
+                        .statusCode())
+                .isEqualTo(200);
 
-        GatewayProcess.waitUntil("the access entries", () -> readAccesses("monitor").size() >= 5);
+        GatewayProcess.waitUntil(
+                "the access entries", () -> readAccesses("monitor").size() >= 5);
         assertThat(readAccesses("monitor"))
                 .map(access -> access.replaceFirst("search=[^&]+", "search=ID"))
                 .containsExactly(
@@ -224,8 +259,12 @@ final class FhirSearchIT {
             int pageCount = 0;
             for (long count = 1; count > 0; index += count) {
                 assertThat(++pageCount).isLessThan(20);
-                count = gateway.get("reader", "/v1/shards/" + shard + "/entries?from=" + index).body().lines().count();
-                GatewayProcess.waitUntil("the spool is empty", () -> gateway.readMetric("spool_bytes{spool=\"http\"}") == 0);
+                count = gateway.get("reader", "/v1/shards/" + shard + "/entries?from=" + index)
+                        .body()
+                        .lines()
+                        .count();
+                GatewayProcess.waitUntil(
+                        "the spool is empty", () -> gateway.readMetric("spool_bytes{spool=\"http\"}") == 0);
             }
         }
     }
@@ -234,7 +273,8 @@ final class FhirSearchIT {
         return gateway.readOwnEntries("auditlog:access").stream()
                 .map(GatewayProcess.JSON::readTree)
                 .filter(access -> access.get("caller").asString().equals(caller))
-                .map(access -> access.get("operation").asString() + " " + access.get("query").asString())
+                .map(access -> access.get("operation").asString() + " "
+                        + access.get("query").asString())
                 .toList();
     }
 
@@ -252,6 +292,11 @@ final class FhirSearchIT {
         return """
                 {"resourceType":"AuditEvent","id":"%s","type":{"code":"rest"},"action":"R","recorded":"2026-03-%02dT10:00:00Z",\
                 "agent":[{"who":{"reference":"%s"},"requestor":true}],"source":{"observer":{"display":"ehr"}},"entity":[%s]}""".formatted(
-                        id, day, agent, patients.stream().map("{\"what\":{\"reference\":\"%s\"}}"::formatted).collect(Collectors.joining(",")));
+                        id,
+                        day,
+                        agent,
+                        patients.stream()
+                                .map("{\"what\":{\"reference\":\"%s\"}}"::formatted)
+                                .collect(Collectors.joining(",")));
     }
 }

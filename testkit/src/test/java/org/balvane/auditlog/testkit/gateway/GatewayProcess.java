@@ -2,13 +2,6 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.client.seal.EntryPrinter;
-import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.client.LogEntry;
-import org.balvane.auditlog.client.LogReader;
-import org.balvane.auditlog.client.ClientOptions;
-import org.balvane.auditlog.client.AuditLogClient;
-import org.balvane.auditlog.client.ClientConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,6 +18,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.json.Toml;
@@ -206,8 +206,10 @@ final class GatewayProcess implements AutoCloseable {
     /** Returns the entries of all members, by shard and then index. It uses the gateway's client, since a request would append an entry. */
     List<JsonNode> readAllEntries() throws Exception {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
-        ClientConfig config = ClientConfig.read(getSettingsFile().resolveSibling(readSettings().client()));
-        EntryPrinter printer = new EntryPrinter(lines, config.getSealingDirectory().createOpener());
+        ClientConfig config = ClientConfig.read(
+                getSettingsFile().resolveSibling(readSettings().client()));
+        EntryPrinter printer =
+                new EntryPrinter(lines, config.getSealingDirectory().createOpener());
         try (AuditLogClient client = AuditLogClient.open(config, ClientOptions.DEFAULT.withTimeout(TIMEOUT))) {
             for (int shard = 0; shard < shardCount; shard++) {
                 try (LogReader reader = client.read(shard, ReadOptions.from(0))) {
@@ -217,7 +219,10 @@ final class GatewayProcess implements AutoCloseable {
                 }
             }
         }
-        return lines.toString(StandardCharsets.UTF_8).lines().map(JSON::readTree).toList();
+        return lines.toString(StandardCharsets.UTF_8)
+                .lines()
+                .map(JSON::readTree)
+                .toList();
     }
 
     /** Returns the opened data of this member's entries with routing key {@code key}, in log order. */
