@@ -84,6 +84,9 @@ public record GatewayFiles(
         }
         if (syslogTls != null) {
             paths.add(file.resolveSibling(settings.tls().senderAuthorityFile()));
+            if (!settings.tls().revokedSenderFile().isEmpty()) {
+                paths.add(file.resolveSibling(settings.tls().revokedSenderFile()));
+            }
         }
         return paths;
     }

@@ -57,7 +57,7 @@ public record GatewaySettings(
             Map.entry("newline_timeout_seconds", 60),
             Map.entry("http", new Http("127.0.0.1", 8443, true, 16_384, 15)),
             Map.entry("syslog", new Syslog("127.0.0.1", 0, false)),
-            Map.entry("tls", new Tls("gateway.pem", "gateway.pem", "authority.crt")),
+            Map.entry("tls", new Tls("gateway.pem", "gateway.pem", "authority.crt", "")),
             Map.entry("callers", List.of()),
             Map.entry("callers[]", Map.of("fhir_base", "")),
             Map.entry("files", List.of()),
@@ -78,8 +78,8 @@ public record GatewaySettings(
         }
     }
 
-    /** PEM files. {@code senderAuthorityFile} holds the issuers of syslog senders' certificates. */
-    public record Tls(String certificateFile, String keyFile, String senderAuthorityFile) {}
+    /** PEM files. {@code senderAuthorityFile} holds the issuers of syslog senders' certificates, and {@code revokedSenderFile}, unless it is empty, certificates whose keys are refused. */
+    public record Tls(String certificateFile, String keyFile, String senderAuthorityFile, String revokedSenderFile) {}
 
     /** The gateway's role in a pair that shares a credential, and the stream of HTTP requests. */
     public enum Failover {

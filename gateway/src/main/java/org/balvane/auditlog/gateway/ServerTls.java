@@ -8,13 +8,17 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertPath;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.TextFiles;
@@ -33,18 +37,20 @@ import org.slf4j.LoggerFactory;
 public final class ServerTls {
     private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
 
-    private record Contents(Bytes certificates, Bytes key, Bytes authorities) {}
+    private record Contents(Bytes certificates, Bytes key, Bytes authorities, Bytes revokedSenders) {}
 
     private record Loaded(
             Contents contents,
             SslContext context,
             Instant notBefore,
             Instant expiry,
-            List<X509Certificate> authorities) {}
+            List<X509Certificate> authorities,
+            Set<PublicKey> revokedKeys) {}
 
     private final Path certificateFile;
     private final Path keyFile;
     private final @Nullable Path authorityFile;
+    private final @Nullable Path revokedSenderFile;
     private volatile Loaded loaded;
 
     private ServerTls(Path settingsFile, GatewaySettings.Tls settings, @Nullable Path authorityFile)
@@ -52,6 +58,10 @@ public final class ServerTls {
         this.certificateFile = settingsFile.resolveSibling(settings.certificateFile());
         this.keyFile = settingsFile.resolveSibling(settings.keyFile());
         this.authorityFile = authorityFile;
+        this.revokedSenderFile =
+                authorityFile == null || settings.revokedSenderFile().isEmpty()
+                        ? null
+                        : settingsFile.resolveSibling(settings.revokedSenderFile());
         this.loaded = loadContents(readContents());
     }
 
@@ -93,6 +103,11 @@ public final class ServerTls {
         return subject;
     }
 
+    /** Returns whether a key in a sender's {@code chain} is revoked. Keys are compared, since a renewal can keep its key. */
+    public boolean isRevoked(Certificate[] chain) {
+        return Arrays.stream(chain).map(Certificate::getPublicKey).anyMatch(loaded.revokedKeys()::contains);
+    }
+
     /** Loads changed files. If they are invalid, as when only the key is replaced yet, it throws and keeps the context. */
     void reload() throws IOException {
         Contents contents = readContents();
@@ -106,7 +121,8 @@ public final class ServerTls {
         return new Contents(
                 TextFiles.read(certificateFile),
                 TextFiles.read(keyFile),
-                authorityFile == null ? Bytes.EMPTY : TextFiles.read(authorityFile));
+                authorityFile == null ? Bytes.EMPTY : TextFiles.read(authorityFile),
+                revokedSenderFile == null ? Bytes.EMPTY : TextFiles.read(revokedSenderFile));
     }
 
     private Loaded loadContents(Contents contents) {
@@ -126,7 +142,13 @@ public final class ServerTls {
                     builder.build(),
                     chain.getFirst().getNotBefore().toInstant(),
                     chain.getFirst().getNotAfter().toInstant(),
-                    authorities);
+                    authorities,
+                    revokedSenderFile == null
+                                    || contents.revokedSenders().toUtf8().isBlank()
+                            ? Set.of()
+                            : parseCertificates(contents.revokedSenders(), revokedSenderFile).stream()
+                                    .map(Certificate::getPublicKey)
+                                    .collect(Collectors.toSet()));
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new FormatException(
                     "cannot load the TLS certificate " + certificateFile + " with the key " + keyFile + ": "

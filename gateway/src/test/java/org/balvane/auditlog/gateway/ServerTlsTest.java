@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerTlsTest {
-    private static final GatewaySettings.Tls SETTINGS = new GatewaySettings.Tls("tls.crt", "tls.key", "tls.crt");
+    private static final GatewaySettings.Tls SETTINGS = new GatewaySettings.Tls("tls.crt", "tls.key", "tls.crt", "");
     private static final String MISMATCH = "the private key does not match the certificate";
 
     @TempDir

@@ -5,16 +5,22 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.ServerTls;
@@ -74,6 +80,7 @@ final class SyslogHandshakes {
         addSocket(socket);
         try {
             sender.startHandshake();
+            checkRevocation(socket, sender);
             socket.setSoTimeout(0);
         } catch (IOException e) {
             String subject = refusedSenders.findSubject(e);
@@ -92,6 +99,24 @@ final class SyslogHandshakes {
         }
         transportInput.setReadListener(() -> {});
         return sender;
+    }
+
+    /** Follows the handshake, because a resumed session passes no trust manager. */
+    private void checkRevocation(Socket socket, SSLSocket sender) throws IOException {
+        Certificate[] chain = sender.getSession().getPeerCertificates();
+        if (tls.isRevoked(chain)) {
+            // After a reset, the sender's next write fails.
+            socket.setSoLinger(true, 0);
+            try {
+                throw new CertPathValidatorException(
+                        "tls.revoked_sender_file revokes it",
+                        null,
+                        CertificateFactory.getInstance("X.509").generateCertPath(List.of(chain)),
+                        -1);
+            } catch (CertPathValidatorException | CertificateException e) {
+                throw new SSLException(e);
+            }
+        }
     }
 
     /** Frees a connection slot by closing the oldest handshake of the address that has the most, if it has several. */

@@ -43,7 +43,11 @@ final class SyslogListener {
     private final ServerSocket server = new ServerSocket();
     private final SourceContext context;
     private final Semaphore connectionSlots = new Semaphore(MAX_CONNECTION_COUNT);
-    private final Set<SSLSocket> senders = ConcurrentHashMap.newKeySet();
+    private final ServerTls tls;
+
+    /** Each sender's TLS socket, with the TCP socket below it. */
+    private final Map<SSLSocket, Socket> senders = new ConcurrentHashMap<>();
+
     private final Map<String, Long> expirySecondsBySubject = new ConcurrentHashMap<>();
     private final SourceWatch watch;
     private final boolean allowsPlain;
@@ -56,6 +60,7 @@ final class SyslogListener {
     SyslogListener(GatewaySettings.Syslog settings, ServerTls tls, SourceContext context, Supervisor supervisor)
             throws IOException, InterruptedException {
         this.context = context;
+        this.tls = tls;
         allowsPlain = settings.allowPlain();
         watch = new SourceWatch(context, SOURCE, SOURCE);
         refusedSenders = new RefusedSenders(tls, context);
@@ -82,7 +87,7 @@ final class SyslogListener {
     /** Asks the senders to close, and reads what they have sent until they do. */
     void drain() throws IOException, InterruptedException {
         server.close();
-        for (SSLSocket sender : senders) {
+        for (SSLSocket sender : senders.keySet()) {
             try {
                 sender.shutdownOutput();
             } catch (IOException e) {
@@ -108,6 +113,7 @@ final class SyslogListener {
 
     private void reportForever() throws InterruptedException {
         while (!server.isClosed()) {
+            closeRevokedSenders();
             refusedSenders.reportRefusals();
             context.problems()
                     .setProblems(
@@ -124,6 +130,18 @@ final class SyslogListener {
                                     : Set.of());
             Thread.sleep(REPORT_INTERVAL);
         }
+    }
+
+    private void closeRevokedSenders() {
+        senders.forEach((sender, socket) -> {
+            try {
+                if (tls.isRevoked(sender.getSession().getPeerCertificates())) {
+                    socket.close();
+                }
+            } catch (IOException e) {
+                LOG.debug("Cannot close the connection of a revoked sender", e);
+            }
+        });
     }
 
     private void acceptSenders() throws InterruptedException {
@@ -155,7 +173,7 @@ final class SyslogListener {
         try (socket;
                 TransportInput transportInput = new TransportInput(socket.getInputStream());
                 SSLSocket sender = handshakes.startTls(socket, transportInput, startMillis)) {
-            senders.add(sender);
+            senders.put(sender, socket);
             try {
                 receiveMessages(socket, transportInput, sender, startMillis);
             } finally {

@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.balvane.auditlog.testkit.gateway.GatewaySourcesIT.connectSyslog;
 import static org.balvane.auditlog.testkit.gateway.GatewaySourcesIT.expectRefusal;
 import static org.balvane.auditlog.testkit.gateway.GatewaySourcesIT.frame;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -287,6 +290,35 @@ class SyslogGapsIT {
     private static void sendMessage(GatewayProcess gateway, int clientNumber) throws IOException {
         try (SSLSocket socket = connectSyslog(gateway, issueSender(gateway, clientNumber, 1))) {
             socket.getOutputStream().write(frame("<13>message"));
+        }
+    }
+
+    @Test
+    void revokedSenderLosesItsConnectionAndIsRefusedWhileOthersStay() throws Exception {
+        Path revoked = Files.writeString(root.resolve("revoked.pem"), "");
+        try (GatewayProcess gateway =
+                new GatewayProcess(cluster, 3, "tls.revoked_sender_file = '" + revoked + "'").start()) {
+            Path stolen = issueSender(gateway, 50, 1);
+            try (SSLSocket open = openRelp(gateway, stolen);
+                    SSLSocket other = openRelp(gateway, issueSender(gateway, 51, 1))) {
+                sendRelp(open, "syslog", "process=A id=1 <13>before");
+
+                Files.write(revoked, Files.readAllBytes(stolen));
+
+                assertThat(catchThrowable(
+                                () -> assertThat(open.getInputStream().read()).isNegative()))
+                        .satisfiesAnyOf(
+                                error -> assertThat(error).isNull(),
+                                error -> assertThat(error).isInstanceOfAny(SSLException.class, SocketException.class));
+                assertThatThrownBy(() -> openRelp(gateway, stolen))
+                        .isInstanceOfAny(IOException.class, AssertionError.class);
+                sendRelp(other, "syslog", "process=B id=1 <13>other");
+            }
+            gateway.expectEntries("CN=client-50,O=gateway", List.of("<13>before"));
+            gateway.expectEntries("CN=client-51,O=gateway", List.of("<13>other"));
+            GatewayProcess.waitUntil(
+                    "the refusal is in the log",
+                    () -> gateway.readGapCauses("syslog").contains("sender_refused"));
         }
     }
 
