@@ -15,13 +15,22 @@ import org.balvane.auditlog.format.history.HistoryPolicy;
 public final class ConfigurationChanges {
     private ConfigurationChanges() {}
 
-    /** Returns one line per change. Both configurations have the same member count and shard count. */
+    /** Returns one line per change. {@code next} extends {@code previous}. */
     public static List<String> describe(Configuration previous, Configuration next) {
         List<String> changes = new ArrayList<>();
         for (int member = 0; member < next.getSlotCount(); member++) {
-            Member before = previous.members().get(member);
             Member after = next.members().get(member);
+            if (member >= previous.getSlotCount() || (next.isVoter(member) && !previous.isVoter(member))) {
+                changes.add("member " + member + " (" + after.name() + "): " + (next.isVoter(member) ? "joins" : "listed as retired") + " at " + String.join(",", after.addresses())
+                        + ", admin key " + after.adminKey().bytes().toBase64() + ", signing key " + after.signingKey().bytes().toBase64()
+                        + ", TLS authority with SHA-256 " + Hash.compute(after.tlsAuthority()));
+                continue;
+            }
+            Member before = previous.members().get(member);
             String prefix = "member " + member + " (" + before.name() + "): ";
+            if (previous.isVoter(member) && !next.isVoter(member)) {
+                changes.add(prefix + "leaves");
+            }
             if (!before.name().equals(after.name())) {
                 changes.add(prefix + "replaced by " + after.name() + ", who starts without a ban or strikes");
             }
@@ -41,6 +50,9 @@ public final class ConfigurationChanges {
                             + after.addresses().get(shard));
                 }
             }
+        }
+        if (next.getVoterCount() != previous.getVoterCount()) {
+            changes.add("the quorum is " + next.getQuorum() + " of " + next.getVoterCount() + " members, of whom " + next.getFaultLimit() + " may be faulty");
         }
         subtract(previous.auditors(), next.auditors())
                 .forEach(auditor -> changes.add("auditor " + auditor.name() + ": removed"));

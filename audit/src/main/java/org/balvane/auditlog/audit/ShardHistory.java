@@ -56,8 +56,7 @@ final class ShardHistory {
         }
         if (!summary.eligible().equals(parent.summary().eligible())
                 || !summary.banned().equals(parent.summary().banned())) {
-            MemberSet excluded = MemberSet.ofAll(
-                            state.getConfigurations().getNewest().getSlotCount())
+            MemberSet excluded = state.getConfigurations().getNewest().getVoters()
                     .subtract(summary.eligible());
             eligibilityChanges.put(
                     height,

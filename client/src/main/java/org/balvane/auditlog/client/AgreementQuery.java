@@ -15,7 +15,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
-/** Asks more and more nodes until f+1, at least one of them honest, give the same answer. Confined to the shard's event loop. */
+/** Asks more and more nodes until f+1 voters of the newest known epoch, at least one of them honest, give the same answer. Confined to the shard's event loop. */
 final class AgreementQuery<T> {
     private static final long RETRY_DELAY_MILLIS = 250;
     private static final long WIDENING_INTERVAL_MILLIS = 1_000;
@@ -28,8 +28,6 @@ final class AgreementQuery<T> {
 
     private final ShardContext shard;
     private final Question<T> question;
-    private final int requiredCount;
-    private final Iterator<Integer> candidates;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final Map<Integer, NodeConnection> connections = new HashMap<>();
     private final Map<Integer, T> answers = new HashMap<>();
@@ -45,8 +43,6 @@ final class AgreementQuery<T> {
         this.shard = shard;
         this.question = question;
         this.onProblem = onProblem;
-        this.requiredCount = shard.getFaultLimit() + 1;
-        this.candidates = shard.getSelector().listAgreementCandidates().iterator();
     }
 
     /**
@@ -69,7 +65,7 @@ final class AgreementQuery<T> {
     private void run() {
         shard.handle(result, _ -> closeConnections(), _ -> closeConnections());
         shard.schedule(shard.getTimeoutMillis(), this::expire);
-        widenPeriodically(requiredCount);
+        widenPeriodically(getRequiredCount());
     }
 
     private void expire() {
@@ -78,13 +74,13 @@ final class AgreementQuery<T> {
             return;
         }
         result.completeExceptionally(new UnavailableException("shard " + shard.getShard()
-                + " is unavailable: fewer than " + requiredCount
+                + " is unavailable: fewer than " + getRequiredCount()
                 + " nodes confirmed " + question.subject() + " within " + shard.getTimeoutMillis()
                 + " ms" + (lastProblem == null ? "" : " (" + lastProblem.getMessage() + ")")));
     }
 
     private void widenPeriodically(int count) {
-        if (!result.isDone() && candidates.hasNext()) {
+        if (!result.isDone()) {
             askedMembers.forEach(member -> shard.getSelector().setLate(member, !answers.containsKey(member)));
             for (int i = 0; i < count; i++) {
                 addCandidate();
@@ -92,19 +88,24 @@ final class AgreementQuery<T> {
             shard.schedule(
                     WIDENING_INTERVAL_MILLIS,
                     () -> widenPeriodically(SLOW_WIDENING_COUNT
-                            + (answers.isEmpty() ? 0 : Math.max(0, requiredCount - answers.size()))));
+                            + (answers.isEmpty() ? 0 : Math.max(0, getRequiredCount() - answers.size()))));
         }
     }
 
     private void addCandidate() {
-        if (candidates.hasNext()) {
-            askedMembers.add(candidates.next());
-            askNode(askedMembers.getLast());
-        }
+        shard.getSelector().listAgreementCandidates().stream().filter(member -> !askedMembers.contains(member)).findFirst().ifPresent(member -> {
+            askedMembers.add(member);
+            askNode(member);
+        });
+    }
+
+    /** It follows the epoch, which an answer may advance. */
+    private int getRequiredCount() {
+        return shard.getFaultLimit() + 1;
     }
 
     private void askNode(int member) {
-        if (result.isDone()) {
+        if (result.isDone() || !shard.getVoters().contains(member)) {
             return;
         }
         NodeConnection connection = connections.get(member);
@@ -129,13 +130,14 @@ final class AgreementQuery<T> {
 
     private void recordAnswer(int member, T answer) {
         answers.put(member, answer);
+        answers.keySet().removeIf(answerer -> !shard.getVoters().contains(answerer));
         shard.getSelector().setLate(member, false);
         int matchCount = Collections.frequency(answers.values(), answer);
-        if (matchCount >= requiredCount) {
+        if (matchCount >= getRequiredCount()) {
             result.complete(answer);
             return;
         }
-        if (matchCount < answers.size()) {
+        if (matchCount < answers.size() || askedMembers.size() < getRequiredCount()) {
             addCandidate();
         }
         // Honest answers can differ while the log grows.
@@ -147,8 +149,8 @@ final class AgreementQuery<T> {
             return;
         }
         if (error instanceof RefusedException refusal && !refusal.getReason().isRetryable()) {
-            rejectingMembers = rejectingMembers.with(member);
-            if (rejectingMembers.size() >= requiredCount) {
+            rejectingMembers = rejectingMembers.with(member).intersect(shard.getVoters());
+            if (rejectingMembers.size() >= getRequiredCount()) {
                 result.completeExceptionally(refusal);
                 return;
             }

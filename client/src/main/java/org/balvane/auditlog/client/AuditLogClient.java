@@ -84,6 +84,7 @@ public final class AuditLogClient implements AutoCloseable {
             Endpoint endpoint = endpointsByLoop.get(loop);
             if (endpoint == null) {
                 endpoint = new Endpoint(loop, config.getConfigurations(), config.getTlsCredentials(), 0);
+                trustLeavingMembers(endpoint, config.getConfigurations());
                 endpointsByLoop.put(loop, endpoint);
                 endpoints.add(endpoint);
             }
@@ -386,6 +387,15 @@ public final class AuditLogClient implements AutoCloseable {
         call(shard, null, new Request.SubmitConfiguration(configuration));
     }
 
+    /** Submits a configuration with other voters, and returns once more than f nodes of {@code shard} have logged it as pending or active. */
+    public void announceConfiguration(int shard, SignedConfiguration configuration)
+            throws IOException, VerificationException, InterruptedException {
+        Request request = new Request.SubmitConfiguration(configuration);
+        AgreementQuery.awaitAnswer(
+                getShard(shard),
+                new AgreementQuery.Question<>("the configuration of epoch " + configuration.configuration().epoch(), connection -> connection.call(request, Response.Accepted.class)));
+    }
+
     /** Submits a proof of equivocation, first to the node of {@code member} if given, and returns once more than f nodes of {@code shard} have logged the ban. */
     public void submitEvidence(int shard, @Nullable Integer member, Evidence evidence)
             throws IOException, VerificationException, InterruptedException {
@@ -513,8 +523,16 @@ public final class AuditLogClient implements AutoCloseable {
         }
     }
 
+    /** Only a status asks their nodes, while a shard has not activated the newest epoch. */
+    private static void trustLeavingMembers(Endpoint endpoint, ConfigurationChain chain) {
+        endpoint.setAdjacentConfigurations(List.of(chain.getConfiguration(Math.max(0, chain.getEpoch() - 1))));
+    }
+
     private void adoptConfigurations(ConfigurationChain chain) {
-        endpoints.forEach(endpoint -> endpoint.updateConfigurations(chain));
+        for (Endpoint endpoint : endpoints) {
+            endpoint.updateConfigurations(chain);
+            trustLeavingMembers(endpoint, chain);
+        }
         try {
             config.saveConfigurations(chain);
         } catch (IOException e) {

@@ -194,7 +194,7 @@ public final class ClientConfig {
             case Identity.Client client -> client.id().member();
             case Identity.Operator operator -> operator.member();
             default ->
-                Math.floorMod(identity.hashCode(), configurations.getNewest().getSlotCount());
+                configurations.getNewest().getVoters().toArray()[Math.floorMod(identity.hashCode(), configurations.getNewest().getVoterCount())];
         };
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,11 +47,11 @@ final class NodeSelector {
     /** The members that delayed an {@link AgreementQuery} and have answered none since. */
     private MemberSet lateMembers = MemberSet.EMPTY;
 
-    NodeSelector(ShardContext shard, int home, int memberCount) {
+    NodeSelector(ShardContext shard, int home) {
         this.shard = shard;
         this.home = home;
-        this.avoidedUntilMillis = new long[memberCount];
-        this.stallCounts = new int[memberCount];
+        this.avoidedUntilMillis = new long[Limits.MAX_MEMBER_COUNT];
+        this.stallCounts = new int[Limits.MAX_MEMBER_COUNT];
         Arrays.fill(avoidedUntilMillis, Futures.getTimeMillis());
     }
 
@@ -59,7 +60,7 @@ final class NodeSelector {
     }
 
     synchronized boolean isAvoided(int member) {
-        return avoidedUntilMillis[member] > Futures.getTimeMillis();
+        return !shard.getVoters().contains(member) || avoidedUntilMillis[member] > Futures.getTimeMillis();
     }
 
     synchronized void recordFailure(int member, Failure failure) {
@@ -72,12 +73,12 @@ final class NodeSelector {
         stallCounts[member] = 0;
     }
 
-    /** Returns all members: the home member, the others in random order, and then the avoided ones by expiry. */
+    /** Returns the voters of the newest known epoch: the home member, the others in random order, and then the avoided ones by expiry. */
     synchronized List<Integer> listCandidates() {
         List<Integer> members =
-                new ArrayList<>(IntStream.range(0, stallCounts.length).boxed().toList());
+                new ArrayList<>(IntStream.of(shard.getVoters().toArray()).boxed().toList());
         Collections.shuffle(members, ThreadLocalRandom.current());
-        Collections.swap(members, 0, members.indexOf(home));
+        Collections.swap(members, 0, Math.max(0, members.indexOf(home)));
         long now = Futures.getTimeMillis();
         members.sort(Comparator.comparingLong(member -> Math.max(now, avoidedUntilMillis[member])));
         return members;

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import java.util.function.IntSupplier;
+
 /**
  * Tells a node that works through a backlog from one that throttles a producer. In a saturated shard a fair share can be
  * small, and no other node would give more. The certified size of the log shows what that share is.
@@ -8,13 +10,13 @@ final class ProgressMeter {
     /** This much is significant whatever the other members have saved. */
     private static final long SIGNIFICANT_BYTES = 512 << 10;
 
-    private final int memberCount;
+    private final IntSupplier memberCount;
     private long savedBytes;
     private long sampleBytes;
     private long sampleEntryCount;
     private long sampleStartTreeSize;
 
-    ProgressMeter(int memberCount) {
+    ProgressMeter(IntSupplier memberCount) {
         this.memberCount = memberCount;
     }
 
@@ -26,7 +28,7 @@ final class ProgressMeter {
         if (sampleBytes < SendWindow.MIN_LIMIT_BYTES) {
             return false;
         }
-        boolean hasHalfOfEqualShare = 2L * memberCount * sampleEntryCount >= treeSize - sampleStartTreeSize;
+        boolean hasHalfOfEqualShare = 2L * memberCount.getAsInt() * sampleEntryCount >= treeSize - sampleStartTreeSize;
         boolean isSignificant = hasHalfOfEqualShare || savedBytes >= SIGNIFICANT_BYTES;
         savedBytes = isSignificant ? 0 : savedBytes;
         sampleBytes = 0;

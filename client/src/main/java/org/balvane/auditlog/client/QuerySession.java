@@ -92,7 +92,7 @@ final class QuerySession implements AutoCloseable {
                         }
                         LOG.warn(message);
                     } else if (e instanceof RefusedException refusal && isFinal(refusal.getReason())) {
-                        rejectingMembers = rejectingMembers.with(member);
+                        rejectingMembers = rejectingMembers.with(member).intersect(shard.getVoters());
                         if (onlyMember != null || rejectingMembers.size() > shard.getFaultLimit()) {
                             throw refusal;
                         }
@@ -160,7 +160,7 @@ final class QuerySession implements AutoCloseable {
             return;
         }
         slowMembers = slowMembers.with(connection.getMember());
-        if (slowMembers.size() == shard.getVoters().size()) {
+        if (shard.getVoters().subtract(slowMembers).isEmpty()) {
             slowMembers = MemberSet.EMPTY.with(connection.getMember());
         }
         CompletableFuture<NodeConnection> opening = shard.getSelector().connectToOther(slowMembers);

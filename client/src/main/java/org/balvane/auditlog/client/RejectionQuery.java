@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.MemberSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,17 +16,18 @@ final class RejectionQuery {
 
     static CompletableFuture<Integer> countRejections(ShardContext shard) {
         CompletableFuture<Integer> result = new CompletableFuture<>();
+        MemberSet voters = shard.getVoters();
         List<Boolean> outcomes = new ArrayList<>();
         Runnable finish = () -> result.complete(Collections.frequency(outcomes, true));
         Consumer<Boolean> recordOutcome = isRejected -> {
             outcomes.add(isRejected);
-            if (outcomes.size() == shard.getVoters().size()) {
+            if (outcomes.size() == voters.size()) {
                 finish.run();
             }
         };
         return shard.startQuery(result, () -> {
             shard.schedule(shard.getTimeoutMillis(), finish);
-            for (int member : shard.getVoters()) {
+            for (int member : voters) {
                 shard.handle(
                         shard.callOnce(member, new Request.GetStatus(), NodeStatus.class),
                         _ -> recordOutcome.accept(false),

@@ -44,7 +44,7 @@ record RetiredKeyCheck(ShardContext shard, QuerySession session, NodeConnection 
         List<Member> signingMembers =
                 chain.getConfiguration(certified.checkpoint().epoch()).members();
         List<Member> currentMembers = chain.getNewest().members();
-        return IntStream.of(signers.toArray())
+        return IntStream.of(signers.intersect(chain.getNewest().getVoters()).toArray())
                         .filter(member -> signingMembers
                                 .get(member)
                                 .signingKey()

@@ -55,7 +55,7 @@ final class ShardContext {
         this.endpoint = endpoint;
         this.genesis = verified.getConfigurations().getConfiguration(0);
         this.selector = new NodeSelector(
-                this, homeMember, verified.getConfigurations().getNewest().getSlotCount());
+                this, homeMember);
     }
 
     HeaderChain getHeaderChain() {

@@ -92,8 +92,9 @@ public record ShardStatus(
                 .orElse(null);
     }
 
+    /** Returns the number of voters in the shard's epoch. */
     public int getMemberCount() {
-        return nodes.size();
+        return (int) nodes.stream().filter(node -> node.state() != State.JOINING).count();
     }
 
     /** Returns how many terms from {@code startTerm} on have ended, except those whose leader also leads the next term. */
@@ -115,6 +116,8 @@ public record ShardStatus(
         RECOVERING,
         /** Running, but it does not take appends: it lacks its signing key, a quorum or recent checkpoints. */
         UNAVAILABLE,
+        /** Its member votes from the next epoch on, whether or not the node answered. */
+        JOINING,
         /** It gave no valid answer. */
         DOWN;
 

@@ -30,7 +30,7 @@ final class StallDetector {
     StallDetector(ShardContext shard, AppendLink link) {
         this.shard = shard;
         this.link = link;
-        this.progress = new ProgressMeter(shard.getSlotCount());
+        this.progress = new ProgressMeter(() -> shard.getVoters().size());
     }
 
     void recordSaved(long byteCount, long treeSize) {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.ConfigurationChain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +35,8 @@ final class StatusQuery {
     private static final NodeStatus.Standing UNKNOWN_STANDING =
             new NodeStatus.Standing(0, false, false, 0, "unknown: no node answered");
 
+    private static final NodeStatus.Standing JOINING_STANDING = new NodeStatus.Standing(0, false, false, 0, "joining");
+
     /** Once a quorum has answered, a paused or cut-off node delays the result by no more than this. */
     private static final long STRAGGLER_TIMEOUT_MILLIS = 1_500;
 
@@ -41,10 +45,19 @@ final class StatusQuery {
             new Response.HistoryStatus(List.of(new Response.HistoryStatus.Gap(1, Long.MAX_VALUE, true)), 0);
 
     private final ShardContext shard;
+
+    /** The epoch that the shard is taken to be in, which may be below the newest known one. */
     private final Configuration configuration;
+
+    private final Configuration newestKnown;
+
+    /** The voters of both configurations. */
+    private final MemberSet members;
+
     private final CompletableFuture<ShardStatus> result;
     private final Map<Integer, NodeStatus> answers = new TreeMap<>();
     private final Map<Integer, String> errors = new HashMap<>();
+    private final boolean mayRepeat;
     private boolean isFinished;
     private final Map<Integer, Response.HistoryStatus> histories = new HashMap<>();
     private final Map<Integer, @Nullable ReleaseStatus> releases = new HashMap<>();
@@ -58,20 +71,23 @@ final class StatusQuery {
             @Nullable CustodyStatus custody,
             @Nullable VoteDelays voteDelays) {}
 
-    private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
+    private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result, int epoch, boolean mayRepeat) {
+ this.mayRepeat = mayRepeat;
         this.shard = shard;
         this.result = result;
-        this.configuration = shard.getVerified().getConfigurations().getNewest();
+        this.configuration = shard.getVerified().getConfigurations().getConfiguration(epoch);
+        this.newestKnown = shard.getVerified().getConfigurations().getNewest();
+        this.members = configuration.getVoters().union(newestKnown.getVoters());
     }
 
     static CompletableFuture<ShardStatus> start(ShardContext shard) {
-        StatusQuery query = new StatusQuery(shard, new CompletableFuture<>());
+        StatusQuery query = new StatusQuery(shard, new CompletableFuture<>(), shard.getVerified().getConfigurations().getEpoch(), true);
         return shard.startQuery(query.result, query::askNodes);
     }
 
     private void askNodes() {
         shard.schedule(shard.getTimeoutMillis(), this::finish);
-        for (int member : MemberSet.ofAll(shard.getSlotCount())) {
+        for (int member : members) {
             shard.handle(
                     shard.connect(member)
                             .thenCompose(
@@ -108,7 +124,7 @@ final class StatusQuery {
 
     private void recordAnswer(int member, Answer answer) {
         NodeStatus status = answer.status();
-        if (status.standings().size() != shard.getSlotCount() || status.leader() >= shard.getSlotCount()) {
+        if (status.standings().size() > shard.getSlotCount() || status.leader() >= shard.getSlotCount()) {
             recordError(member, new VerificationException("the status does not describe this cluster's members"));
             return;
         }
@@ -133,7 +149,7 @@ final class StatusQuery {
     }
 
     private void finishIfComplete() {
-        if (answers.size() + errors.size() == shard.getSlotCount()) {
+        if (answers.size() + errors.size() == members.size()) {
             finish();
         }
     }
@@ -143,13 +159,15 @@ final class StatusQuery {
             return;
         }
         isFinished = true;
-        if (answers.size() < shard.getSlotCount()
-                && shard.getVerified().getConfigurations().getEpoch() > configuration.epoch()) {
-            // The missing nodes were asked at the addresses, and under the authorities, of an earlier epoch.
-            new StatusQuery(shard, result).askNodes();
+        BlockHeader newest = findNewestVerifiedHeader();
+        ConfigurationChain chain = shard.getVerified().getConfigurations();
+        int activeEpoch = newest == null ? chain.getEpoch() : Math.min(chain.getEpoch(), newest.epoch() + (newest.handover() == Handover.CONFIGURATION ? 1 : 0));
+        // The missing nodes were asked at the addresses, and under the authorities, of an earlier epoch.
+        boolean isOutdated = answers.size() < members.size() && chain.getEpoch() > newestKnown.epoch();
+        if (isOutdated || (mayRepeat && !chain.getConfiguration(activeEpoch).getVoters().equals(configuration.getVoters()))) {
+            new StatusQuery(shard, result, activeEpoch, isOutdated).askNodes();
             return;
         }
-        BlockHeader newest = findNewestVerifiedHeader();
         HistoryCoverage coverage = new HistoryCoverage(histories.values(), configuration);
         long term =
                 findMostCommon(answers.values().stream().map(NodeStatus::term)).orElse(0L);
@@ -171,7 +189,7 @@ final class StatusQuery {
                 isAvailable,
                 configuration.getQuorum(),
                 countToleratedFailures(isAvailable, coverage),
-                IntStream.range(0, shard.getSlotCount())
+                IntStream.of(members.toArray())
                         .mapToObj(member -> describeNode(member, leader, newest, coverage))
                         .toList(),
                 mergeTermEnds(term),
@@ -282,9 +300,8 @@ final class StatusQuery {
     private ShardStatus.Node describeNode(
             int member, @Nullable Integer leader, @Nullable BlockHeader newest, HistoryCoverage coverage) {
         NodeStatus own = answers.get(member);
-        NodeStatus.Standing standing = findMostCommon(answers.values().stream()
-                        .map(status -> status.standings().get(member)))
-                .orElse(UNKNOWN_STANDING);
+        NodeStatus.Standing standing = findMostCommon(answers.values().stream().filter(status -> member < status.standings().size()).map(status -> status.standings().get(member)))
+                .orElse(configuration.isVoter(member) ? UNKNOWN_STANDING : JOINING_STANDING);
         BlockHeader header = own == null || own.checkpoint() == null
                 ? null
                 : own.checkpoint().header();
@@ -296,7 +313,7 @@ final class StatusQuery {
                         .members()
                         .get(member)
                         .name(),
-                getState(own, Objects.equals(leader, member)),
+                configuration.isVoter(member) ? getState(own, Objects.equals(leader, member)) : ShardStatus.State.JOINING,
                 standing.score(),
                 newest == null
                         ? standing.eligible()

@@ -16,7 +16,7 @@ class ProgressMeterTest {
     }
 
     private static int countEntriesUntilSignificant(long logEntriesPerOwnEntry) {
-        ProgressMeter meter = new ProgressMeter(45);
+        ProgressMeter meter = new ProgressMeter(() -> 45);
         int entryCount = 1;
         while (!meter.recordEntry(1024, entryCount * logEntriesPerOwnEntry)) {
             entryCount++;

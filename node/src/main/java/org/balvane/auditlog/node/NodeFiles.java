@@ -83,7 +83,7 @@ final class NodeFiles {
     }
 
     boolean hasSigningKey(Configuration configuration) {
-        return signingKeys.contains(
+        return configuration.isVoter(settings.member()) && signingKeys.contains(
                 configuration.members().get(settings.member()).signingKey());
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Configuration;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -107,7 +109,7 @@ final class ReplicaSession implements AutoCloseable {
                 new MeasuredStore(disk, context.metrics()),
                 new Listener(stored.intact()),
                 stored);
-        health = new ReplicaHealth(replica, context.files()::hasSigningKey, host::getTimeMillis);
+        health = new ReplicaHealth(replica, settings.member(), context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
                 new ReplicaAdapter(
                         replica,
@@ -157,7 +159,7 @@ final class ReplicaSession implements AutoCloseable {
         EventLoopHost host = new EventLoopHost(
                 context.threads(),
                 dispatcher.getMesh(),
-                new MessageFilter(context.endpoint().getConfigurations().getNewest(), dispatcher::getLeader),
+                new MessageFilter(context.endpoint()::getPeerConfiguration, dispatcher::getLeader),
                 context.files().getSettings().timerScale(),
                 onFailure);
         CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
@@ -188,7 +190,8 @@ final class ReplicaSession implements AutoCloseable {
                                 lookupIndex.start();
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
-                                    session.replica.start();
+                                    session.trustChangingMembers(session.replica.getCheckpointedState());
+ session.replica.start();
                                     session.enforceRevocations(session.replica.getCheckpointedState());
                                     dispatcher.getMesh().getConnectedPeers().forEach(session::onPeerConnected);
                                 });
@@ -304,6 +307,19 @@ final class ReplicaSession implements AutoCloseable {
         }
     }
 
+    /** A retired node still serves the members that lack the last checkpoint of its epoch, so it keeps its identity. */
+    private void trustChangingMembers(LedgerState state) {
+        ConfigurationChain chain = state.getConfigurations();
+        SignedConfiguration pending = state.getPendingConfiguration();
+        List<Configuration> adjacent = List.of();
+        if (pending != null) {
+            adjacent = List.of(chain.getNewest(), pending.configuration());
+        } else if (chain.getEpoch() > 0 && !chain.getNewest().isVoter(context.files().getSettings().member())) {
+            adjacent = List.of(chain.getConfiguration(chain.getEpoch() - 1));
+        }
+        context.endpoint().setAdjacentConfigurations(adjacent);
+    }
+
     private void enforceRevocations(LedgerState state) {
         RevokedCertificates current = new RevokedCertificates(
                 state.getCertificateCutoffs(), state.getConfigurations().getNewest());
@@ -350,6 +366,7 @@ final class ReplicaSession implements AutoCloseable {
             context.decorator().observeCheckpoint(blocks);
             health.recordCheckpoint();
             enforceRevocations(state);
+            trustChangingMembers(state);
             service.onCheckpoint(blocks, certified);
             custody.onCheckpoint(state);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport;
 
+import org.balvane.auditlog.format.MemberSet;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -81,7 +82,7 @@ public final class Endpoint implements AutoCloseable {
         this.configurations = configurations;
         this.bootId = bootId;
         this.activeEpoch = configurations.getEpoch();
-        this.tls = new TlsContext(credentials, new EpochTrust(configurations.getNewest(), configurations.getNewest()));
+        this.tls = new TlsContext(credentials, new EpochTrust(configurations.getNewest(), configurations.getNewest(), List.of()));
         // Unlike execute, schedule lets the loop read its sockets between a task and the task that it submits.
         this.loopBudget = new LoopBudget(
                 System::nanoTime,
@@ -119,16 +120,15 @@ public final class Endpoint implements AutoCloseable {
         return getTrustStore().authenticate(tls.getCredentials().certificate());
     }
 
-    /** Returns the {@code host:port} of {@code node} in the configuration that names this endpoint's peers. */
+    /** Returns the {@code host:port} of {@code node} in the configuration that names this endpoint's peers, if that has it. */
     public String getAddress(Identity.Node node) {
-        return getAddress(getTrustStore().peers(), node);
+        return getAddresses(node).getFirst();
     }
 
-    /** Returns {@link #getAddress}, then the address in the newest configuration if that differs. */
+    /** Returns {@link #getAddress}, then any other address of a later epoch. A retired member keeps its last one. */
     public List<String> getAddresses(Identity.Node node) {
-        return Stream.of(getAddress(node), getAddress(configurations.getNewest(), node))
-                .distinct()
-                .toList();
+        List<String> addresses = getTrustStore().streamConfigurationsOf(node.member()).map(configuration -> getAddress(configuration, node)).distinct().toList();
+        return addresses.isEmpty() ? List.of(getAddress(configurations.getNewest(), node)) : addresses;
     }
 
     /** Like {@link #getAddresses}, without the address of a member that replaces {@code self}. */
@@ -202,8 +202,22 @@ public final class Endpoint implements AutoCloseable {
      */
     public synchronized void setEpochs(int newActiveEpoch, int peerEpoch) {
         activeEpoch = newActiveEpoch;
-        tls.setTrustStore(new EpochTrust(configurations.getConfiguration(peerEpoch), configurations.getNewest()));
+        tls.setTrustStore(new EpochTrust(configurations.getConfiguration(peerEpoch), configurations.getNewest(), getTrustStore().adjacent()));
         eventLoop.execute(this::reauthenticateConnections);
+    }
+
+    /** Also accepts and dials the nodes of {@code adjacent}, while their members join or leave. */
+    public synchronized void setAdjacentConfigurations(List<Configuration> adjacent) {
+        EpochTrust trust = getTrustStore();
+        if (!adjacent.equals(trust.adjacent())) {
+            tls.setTrustStore(new EpochTrust(trust.peers(), trust.newest(), adjacent));
+            eventLoop.execute(this::reauthenticateConnections);
+        }
+    }
+
+    /** Returns the members whose nodes this endpoint accepts. */
+    public MemberSet getNodeMembers() {
+        return getTrustStore().getNodeMembers();
     }
 
     /** Refuses the certificates that {@code newIsRevoked} selects, and closes their connections. Only the event loop may call it. */

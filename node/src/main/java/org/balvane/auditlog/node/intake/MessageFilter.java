@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.intake;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
@@ -40,16 +41,15 @@ public final class MessageFilter {
             Set.of(SnapshotReply.class, RangeReply.class, RecordOffer.class);
 
     private final IntSupplier getLeader;
-    private final int maxChunkLength;
+    private final Supplier<Configuration> getConfiguration;
 
     /** By index in {@link #EXCHANGES}, then by member. */
     private final int[][] openRequestCounts;
 
     /** @param getLeader yields the leader of the current term, or -1 */
-    public MessageFilter(Configuration configuration, IntSupplier getLeader) {
+    public MessageFilter(Supplier<Configuration> getConfiguration, IntSupplier getLeader) {
         this.getLeader = getLeader;
-        this.maxChunkLength =
-                TaggedCodec.SHORT_MESSAGE_BYTES + Limits.MAX_PAYLOAD_BYTES / (configuration.getFaultLimit() + 1);
+        this.getConfiguration = getConfiguration;
         this.openRequestCounts = new int[EXCHANGES.size()][Limits.MAX_MEMBER_COUNT];
     }
 
@@ -79,7 +79,7 @@ public final class MessageFilter {
             }
         }
         if (type == Chunk.class || type == ChunkReply.class) {
-            return length <= maxChunkLength;
+            return length <= TaggedCodec.SHORT_MESSAGE_BYTES + Limits.MAX_PAYLOAD_BYTES / (getConfiguration.get().getFaultLimit() + 1);
         }
         return length <= MAX_UNREQUESTED_LENGTH || sender == getLeader.getAsInt();
     }

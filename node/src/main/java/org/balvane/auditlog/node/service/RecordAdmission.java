@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.service;
 
+import org.jspecify.annotations.Nullable;
+import org.balvane.auditlog.format.PendingConfiguration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,11 @@ final class RecordAdmission {
             if (active.extendAll(List.of(signed)).getEpoch() == active.getEpoch()) {
                 return Optional.empty();
             }
-            String violation = state.findViolation(signed);
+            SignedConfiguration pending = state.getPendingConfiguration();
+            if (pending != null && pending.configuration().equals(signed.configuration())) {
+                return Optional.empty();
+            }
+            String violation = state.findViolation(state.createSuccessorRecord(signed));
             if (violation != null) {
                 throw new VerificationException(violation);
             }
@@ -85,17 +91,24 @@ final class RecordAdmission {
                 record -> {
                     submittersByOwner.remove(owner);
                     record.ifPresent(context.replica()::submitRecord);
-                    // A node can still lose a proof that it holds, so only a logged ban is confirmed.
                     session.respond(
                             requestId,
-                            record.orElse(null) instanceof Evidence
-                                    ? new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the ban yet")
-                                    : new Response.Accepted());
+                            createResponse(record.orElse(null), state));
                 },
                 refusal -> {
                     submittersByOwner.remove(owner);
                     session.respond(requestId, refusal);
                 });
+    }
+
+    /** A node can still lose a record that it holds, so a ban or a pending configuration is confirmed only once it is logged. */
+    private static Response createResponse(@Nullable ControlRecord record, LedgerState state) {
+        return switch (record) {
+            case Evidence _ -> new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the ban yet");
+            case SignedConfiguration signed when state.createSuccessorRecord(signed) instanceof PendingConfiguration ->
+                new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the change yet");
+            case null, default -> new Response.Accepted();
+        };
     }
 
     private static Optional<ControlRecord> runVerification(Verification verification, LedgerState state) {

@@ -13,6 +13,7 @@ public final class ReplicaHealth {
     private static final long MAX_CHECKPOINT_AGE_MILLIS = 7_000;
 
     private final Replica replica;
+    private final int member;
     private final Predicate<Configuration> hasSigningKey;
     private final LongSupplier clockMillis;
     private long checkpointMillis;
@@ -21,8 +22,9 @@ public final class ReplicaHealth {
     private boolean hasNewCheckpoint;
 
     /** {@code clockMillis} is the clock of the replica's timers. */
-    public ReplicaHealth(Replica replica, Predicate<Configuration> hasSigningKey, LongSupplier clockMillis) {
+    public ReplicaHealth(Replica replica, int member, Predicate<Configuration> hasSigningKey, LongSupplier clockMillis) {
         this.replica = replica;
+        this.member = member;
         this.hasSigningKey = hasSigningKey;
         this.clockMillis = clockMillis;
         this.checkpointMillis = clockMillis.getAsLong();
@@ -63,6 +65,9 @@ public final class ReplicaHealth {
     @Nullable
     String findVotingProblem() {
         Configuration active = getConfiguration();
+        if (!active.isVoter(member)) {
+            return "the member is " + replica.getCheckpointedState().getStanding(member).reason();
+        }
         return hasSigningKey.test(active) ? null : "signing_key_directory lacks the key of epoch " + active.epoch();
     }
 

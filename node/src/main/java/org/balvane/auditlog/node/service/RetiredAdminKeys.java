@@ -24,7 +24,7 @@ final class RetiredAdminKeys {
     }
 
     private void recordChanges(List<Member> previous, List<Member> next) {
-        for (int member = 0; member < next.size(); member++) {
+        for (int member = 0; member < previous.size(); member++) {
             Set<PublicKey> keys = keysByMember.computeIfAbsent(member, _ -> new HashSet<>());
             keys.add(previous.get(member).adminKey());
             keys.remove(next.get(member).adminKey());

@@ -24,7 +24,7 @@ class MessageFilterTest {
     private static final int RANGE_OFFER_TAG = 41;
     private static final int MEBIBYTE = 1 << 20;
 
-    private final MessageFilter filter = new MessageFilter(new TestCluster(7, 1).chain.getNewest(), () -> LEADER);
+    private final MessageFilter filter = new MessageFilter(() -> new TestCluster(7, 1).chain.getNewest(), () -> LEADER);
 
     @Test
     void requestAdmitsOneReplyFromItsRecipient() {

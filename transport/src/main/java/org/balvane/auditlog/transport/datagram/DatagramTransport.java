@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.datagram;
 
+import java.util.function.IntUnaryOperator;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,9 +24,9 @@ public final class DatagramTransport {
 
     private final Endpoint endpoint;
     private final int ownMember;
-    private final PeerLimits limits;
+    private final IntUnaryOperator getMessageRate;
     private final UdpSocket socket;
-    private final @Nullable DatagramSession[] sessions;
+    private @Nullable DatagramSession[] sessions = {};
     private final Runnable flushTask = this::flushSessions;
 
     /** Holds the batch that is being encrypted, and the zeros that pad its last fragment. */
@@ -33,13 +34,11 @@ public final class DatagramTransport {
 
     private boolean isFlushScheduled;
 
-    /** Creates a transport that accepts at most {@code messagesPerSecond} from each peer. */
-    public DatagramTransport(Endpoint endpoint, int ownMember, int messagesPerSecond) {
-        Configuration configuration = endpoint.getConfigurations().getNewest();
+    /** Creates a transport that accepts from each peer the messages per second that {@code getMessageRate} gives for the peer count. */
+    public DatagramTransport(Endpoint endpoint, int ownMember, IntUnaryOperator getMessageRate) {
         this.endpoint = endpoint;
         this.ownMember = ownMember;
-        this.limits = PeerLimits.compute(configuration.getVoterCount() - 1, messagesPerSecond);
-        this.sessions = new DatagramSession[configuration.getSlotCount()];
+        this.getMessageRate = getMessageRate;
         this.socket = new UdpSocket(endpoint.getEventLoop(), this::readDatagram);
     }
 
@@ -70,6 +69,7 @@ public final class DatagramTransport {
     }
 
     public void closeSession(int member) {
+        sessions = Arrays.copyOf(sessions, Math.max(sessions.length, member + 1));
         DatagramSession session = sessions[member];
         sessions[member] = null;
         if (session != null) {
@@ -82,7 +82,8 @@ public final class DatagramTransport {
     }
 
     PeerLimits getLimits() {
-        return limits;
+        int peerCount = endpoint.getPeerConfiguration().getVoterCount() - 1;
+        return PeerLimits.compute(peerCount, getMessageRate.applyAsInt(peerCount));
     }
 
     byte[] getScratch() {
@@ -138,7 +139,7 @@ public final class DatagramTransport {
     private void flushSessions() {
         isFlushScheduled = false;
         // If every node started at member 0, all their bursts would reach one receiver at a time.
-        for (int offset = 1; offset < sessions.length; offset++) {
+        for (int offset = 1; offset <= sessions.length; offset++) {
             DatagramSession session = sessions[(ownMember + offset) % sessions.length];
             if (session != null) {
                 session.flushMessages();

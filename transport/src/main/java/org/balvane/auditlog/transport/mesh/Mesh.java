@@ -50,7 +50,7 @@ public final class Mesh {
     private final @Nullable DatagramTransport datagrams;
 
     // Indexed by member and by shard. The node's own elements never connect.
-    private final Peer[] peers;
+    private Peer[] peers = {};
     private final Link[] siblings;
 
     private MemberSet votingPeers = MemberSet.ofAll(Limits.MAX_MEMBER_COUNT);
@@ -67,15 +67,11 @@ public final class Mesh {
         this.self = node;
         this.settings = settings;
         this.listener = new GuardedListener(listener, endpoint.getCounters());
-        Configuration configuration = endpoint.getConfigurations().getNewest();
         this.datagrams = settings.useDatagrams()
-                ? new DatagramTransport(
-                        endpoint, node.member(), Peer.getMaxMessageRate(configuration.getVoterCount() - 1))
+                ? new DatagramTransport(endpoint, node.member(), Peer::getMaxMessageRate)
                 : null;
-        this.peers = new Peer[configuration.getSlotCount()];
-        this.siblings = new Link[configuration.shardCount()];
-        Arrays.setAll(
-                peers, member -> new Peer(endpoint, new Identity.Node(member, node.shard()), this.listener, datagrams));
+        this.siblings = new Link[endpoint.getConfigurations().getNewest().shardCount()];
+        addPeers(endpoint.getConfigurations().getNewest().getSlotCount());
         Arrays.setAll(
                 siblings,
                 shard -> new Link(
@@ -116,7 +112,7 @@ public final class Mesh {
                 endpoint.getPeerConfiguration().getQuorum(),
                 conditions);
         DatagramMessage datagramMessage = protection == null ? null : new DatagramMessage(channel, message, protection);
-        for (int member : recipients.without(self.member()).toArray()) {
+        for (int member : recipients.intersect(MemberSet.ofAll(peers.length)).without(self.member()).toArray()) {
             if (datagramMessage == null) {
                 peers[member].send(trafficClass, channel, message);
             } else {
@@ -155,7 +151,7 @@ public final class Mesh {
 
     /** Returns whether the bulk queue to {@code member} is short, so that a background transfer should continue. */
     public boolean isWritable(int member) {
-        Connection connection = peers[member].getLink(Purpose.BULK).getConnection();
+        Connection connection = member < peers.length ? peers[member].getLink(Purpose.BULK).getConnection() : null;
         return connection != null && connection.isWritable();
     }
 
@@ -165,7 +161,7 @@ public final class Mesh {
 
     /** Returns the datagram path to {@code member}, or null if there is none. */
     public @Nullable PathMonitor findPath(int member) {
-        return peers[member].findPath();
+        return member < peers.length ? peers[member].findPath() : null;
     }
 
     /** Closes the connections that hold the most, since a message that is partly written cannot be dropped. */
@@ -193,13 +189,19 @@ public final class Mesh {
         }
     }
 
+    private void addPeers(int slotCount) {
+        while (peers.length < slotCount) {
+            peers = Arrays.copyOf(peers, peers.length + 1);
+            peers[peers.length - 1] = new Peer(endpoint, new Identity.Node(peers.length - 1, self.shard()), listener, datagrams);
+        }
+    }
+
     private void maintainLinks() {
         limitBulkBacklog();
         livePeerCount = getConnectedPeers().intersect(votingPeers).size();
-        for (int member = 0; member < peers.length; member++) {
-            if (member != self.member()) {
-                peers[member].maintainLinks(member > self.member());
-            }
+        for (int member : endpoint.getNodeMembers().without(self.member())) {
+            addPeers(member + 1);
+            peers[member].maintainLinks(member > self.member());
         }
         for (int shard = 0; shard < siblings.length; shard++) {
             if (shard != self.shard()) {
@@ -215,6 +217,7 @@ public final class Mesh {
                 return siblings[node.shard()].adoptConnection(connection);
             }
             if (!isSibling && node.shard() == self.shard()) {
+                addPeers(node.member() + 1);
                 return peers[node.member()].getLink(connection.getPurpose()).adoptConnection(connection);
             }
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.tls;
 
+import org.jspecify.annotations.Nullable;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -30,6 +31,9 @@ public record TrustStore(Configuration configuration) {
                 Member candidate = configuration.members().get(member);
                 if (candidate.name().equals(subject.owner())) {
                     verifyCertificate(certificate, subject, candidate.tlsAuthority());
+                    if (!configuration.isVoter(member)) {
+                        throw new CertificateException("the owner of certificate " + subject + " is retired in epoch " + configuration.epoch());
+                    }
                     return identifyRole(member, subject);
                 }
             }
@@ -40,10 +44,15 @@ public record TrustStore(Configuration configuration) {
 
     /** Returns whether {@code certificate} authenticates as {@code identity}. */
     public boolean isCertificateOf(X509Certificate certificate, Identity identity) {
+        return identity.equals(findIdentity(certificate));
+    }
+
+    @Nullable
+    Identity findIdentity(X509Certificate certificate) {
         try {
-            return authenticate(certificate).equals(identity);
-        } catch (CertificateException e) {
-            return false;
+            return authenticate(certificate);
+        } catch (CertificateException _) {
+            return null;
         }
     }
 
