@@ -21,8 +21,11 @@ public final class ConfigurationChanges {
         for (int member = 0; member < next.getSlotCount(); member++) {
             Member after = next.members().get(member);
             if (member >= previous.getSlotCount() || (next.isVoter(member) && !previous.isVoter(member))) {
-                changes.add("member " + member + " (" + after.name() + "): " + (next.isVoter(member) ? "joins" : "listed as retired") + " at " + String.join(",", after.addresses())
-                        + ", admin key " + after.adminKey().bytes().toBase64() + ", signing key " + after.signingKey().bytes().toBase64()
+                changes.add("member " + member + " (" + after.name() + "): "
+                        + (next.isVoter(member) ? "joins" : "listed as retired") + " at "
+                        + String.join(",", after.addresses())
+                        + ", admin key " + after.adminKey().bytes().toBase64() + ", signing key "
+                        + after.signingKey().bytes().toBase64()
                         + ", TLS authority with SHA-256 " + Hash.compute(after.tlsAuthority()));
                 continue;
             }
@@ -52,7 +55,8 @@ public final class ConfigurationChanges {
             }
         }
         if (next.getVoterCount() != previous.getVoterCount()) {
-            changes.add("the quorum is " + next.getQuorum() + " of " + next.getVoterCount() + " members, of whom " + next.getFaultLimit() + " may be faulty");
+            changes.add("the quorum is " + next.getQuorum() + " of " + next.getVoterCount() + " members, of whom "
+                    + next.getFaultLimit() + " may be faulty");
         }
         subtract(previous.auditors(), next.auditors())
                 .forEach(auditor -> changes.add("auditor " + auditor.name() + ": removed"));

@@ -291,7 +291,7 @@ final class ShardAudit implements Closeable {
                 history.getActivations(),
                 history.getTerms(),
                 history.getEligibilityChanges(),
-                IntStream.range(0, members.size())
+                IntStream.of(newest.getConfigurations().getNewest().getVoters().toArray())
                         .mapToObj(member -> {
                             Standing standing = newest.getStanding(member);
                             return new ShardReport.MemberStanding(

@@ -56,8 +56,8 @@ final class ShardHistory {
         }
         if (!summary.eligible().equals(parent.summary().eligible())
                 || !summary.banned().equals(parent.summary().banned())) {
-            MemberSet excluded = state.getConfigurations().getNewest().getVoters()
-                    .subtract(summary.eligible());
+            MemberSet excluded =
+                    state.getConfigurations().getNewest().getVoters().subtract(summary.eligible());
             eligibilityChanges.put(
                     height,
                     new ShardReport.EligibilityChange(

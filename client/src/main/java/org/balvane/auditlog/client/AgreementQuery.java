@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -93,10 +92,13 @@ final class AgreementQuery<T> {
     }
 
     private void addCandidate() {
-        shard.getSelector().listAgreementCandidates().stream().filter(member -> !askedMembers.contains(member)).findFirst().ifPresent(member -> {
-            askedMembers.add(member);
-            askNode(member);
-        });
+        shard.getSelector().listAgreementCandidates().stream()
+                .filter(member -> !askedMembers.contains(member))
+                .findFirst()
+                .ifPresent(member -> {
+                    askedMembers.add(member);
+                    askNode(member);
+                });
     }
 
     /** It follows the epoch, which an answer may advance. */

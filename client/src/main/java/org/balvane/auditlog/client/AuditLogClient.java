@@ -393,7 +393,10 @@ public final class AuditLogClient implements AutoCloseable {
         Request request = new Request.SubmitConfiguration(configuration);
         AgreementQuery.awaitAnswer(
                 getShard(shard),
-                new AgreementQuery.Question<>("the configuration of epoch " + configuration.configuration().epoch(), connection -> connection.call(request, Response.Accepted.class)));
+                new AgreementQuery.Question<>(
+                        "the configuration of epoch "
+                                + configuration.configuration().epoch(),
+                        connection -> connection.call(request, Response.Accepted.class)));
     }
 
     /** Submits a proof of equivocation, first to the node of {@code member} if given, and returns once more than f nodes of {@code shard} have logged the ban. */

@@ -194,7 +194,12 @@ public final class ClientConfig {
             case Identity.Client client -> client.id().member();
             case Identity.Operator operator -> operator.member();
             default ->
-                configurations.getNewest().getVoters().toArray()[Math.floorMod(identity.hashCode(), configurations.getNewest().getVoterCount())];
+                configurations
+                        .getNewest()
+                        .getVoters()
+                        .toArray()[
+                        Math.floorMod(
+                                identity.hashCode(), configurations.getNewest().getVoterCount())];
         };
     }
 

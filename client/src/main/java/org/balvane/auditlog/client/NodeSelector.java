@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 
@@ -75,8 +75,8 @@ final class NodeSelector {
 
     /** Returns the voters of the newest known epoch: the home member, the others in random order, and then the avoided ones by expiry. */
     synchronized List<Integer> listCandidates() {
-        List<Integer> members =
-                new ArrayList<>(IntStream.of(shard.getVoters().toArray()).boxed().toList());
+        List<Integer> members = new ArrayList<>(
+                IntStream.of(shard.getVoters().toArray()).boxed().toList());
         Collections.shuffle(members, ThreadLocalRandom.current());
         Collections.swap(members, 0, Math.max(0, members.indexOf(home)));
         long now = Futures.getTimeMillis();

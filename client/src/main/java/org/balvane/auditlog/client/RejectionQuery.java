@@ -1,11 +1,11 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.MemberSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;

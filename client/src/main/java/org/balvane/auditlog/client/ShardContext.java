@@ -54,8 +54,7 @@ final class ShardContext {
         this.verified = verified;
         this.endpoint = endpoint;
         this.genesis = verified.getConfigurations().getConfiguration(0);
-        this.selector = new NodeSelector(
-                this, homeMember);
+        this.selector = new NodeSelector(this, homeMember);
     }
 
     HeaderChain getHeaderChain() {

@@ -73,7 +73,7 @@ public record ShardStatus(
     public List<String> describeSlowMembers() {
         return slowMembers.stream()
                 .map(slow -> (Objects.equals(leader, slow.member()) ? "the leader, member " : "member ")
-                        + slow.member() + " (" + nodes.get(slow.member()).name() + ")"
+                        + slow.member() + " (" + getName(slow.member()) + ")"
                         + (Objects.equals(leader, slow.member()) ? ", slows the shard" : " is slow")
                         + ": its votes take " + slow.voteDelayMillis() + " ms, and most members' "
                         + slow.usualDelayMillis() + " ms")
@@ -92,9 +92,19 @@ public record ShardStatus(
                 .orElse(null);
     }
 
+    /** Returns the name of {@code member}, or its number if it has no node. */
+    public String getName(int member) {
+        return nodes.stream()
+                .filter(node -> node.member() == member)
+                .map(Node::name)
+                .findFirst()
+                .orElse(Integer.toString(member));
+    }
+
     /** Returns the number of voters in the shard's epoch. */
     public int getMemberCount() {
-        return (int) nodes.stream().filter(node -> node.state() != State.JOINING).count();
+        return (int)
+                nodes.stream().filter(node -> node.state() != State.JOINING).count();
     }
 
     /** Returns how many terms from {@code startTerm} on have ended, except those whose leader also leads the next term. */

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.ConfigurationChain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +17,8 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.CustodyStatus;
@@ -72,7 +72,7 @@ final class StatusQuery {
             @Nullable VoteDelays voteDelays) {}
 
     private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result, int epoch, boolean mayRepeat) {
- this.mayRepeat = mayRepeat;
+        this.mayRepeat = mayRepeat;
         this.shard = shard;
         this.result = result;
         this.configuration = shard.getVerified().getConfigurations().getConfiguration(epoch);
@@ -81,7 +81,11 @@ final class StatusQuery {
     }
 
     static CompletableFuture<ShardStatus> start(ShardContext shard) {
-        StatusQuery query = new StatusQuery(shard, new CompletableFuture<>(), shard.getVerified().getConfigurations().getEpoch(), true);
+        StatusQuery query = new StatusQuery(
+                shard,
+                new CompletableFuture<>(),
+                shard.getVerified().getConfigurations().getEpoch(),
+                true);
         return shard.startQuery(query.result, query::askNodes);
     }
 
@@ -161,10 +165,14 @@ final class StatusQuery {
         isFinished = true;
         BlockHeader newest = findNewestVerifiedHeader();
         ConfigurationChain chain = shard.getVerified().getConfigurations();
-        int activeEpoch = newest == null ? chain.getEpoch() : Math.min(chain.getEpoch(), newest.epoch() + (newest.handover() == Handover.CONFIGURATION ? 1 : 0));
+        int activeEpoch = newest == null
+                ? chain.getEpoch()
+                : Math.min(chain.getEpoch(), newest.epoch() + (newest.handover() == Handover.CONFIGURATION ? 1 : 0));
         // The missing nodes were asked at the addresses, and under the authorities, of an earlier epoch.
         boolean isOutdated = answers.size() < members.size() && chain.getEpoch() > newestKnown.epoch();
-        if (isOutdated || (mayRepeat && !chain.getConfiguration(activeEpoch).getVoters().equals(configuration.getVoters()))) {
+        if (isOutdated
+                || (mayRepeat
+                        && !chain.getConfiguration(activeEpoch).getVoters().equals(configuration.getVoters()))) {
             new StatusQuery(shard, result, activeEpoch, isOutdated).askNodes();
             return;
         }
@@ -300,7 +308,9 @@ final class StatusQuery {
     private ShardStatus.Node describeNode(
             int member, @Nullable Integer leader, @Nullable BlockHeader newest, HistoryCoverage coverage) {
         NodeStatus own = answers.get(member);
-        NodeStatus.Standing standing = findMostCommon(answers.values().stream().filter(status -> member < status.standings().size()).map(status -> status.standings().get(member)))
+        NodeStatus.Standing standing = findMostCommon(answers.values().stream()
+                        .filter(status -> member < status.standings().size())
+                        .map(status -> status.standings().get(member)))
                 .orElse(configuration.isVoter(member) ? UNKNOWN_STANDING : JOINING_STANDING);
         BlockHeader header = own == null || own.checkpoint() == null
                 ? null
@@ -313,7 +323,9 @@ final class StatusQuery {
                         .members()
                         .get(member)
                         .name(),
-                configuration.isVoter(member) ? getState(own, Objects.equals(leader, member)) : ShardStatus.State.JOINING,
+                configuration.isVoter(member)
+                        ? getState(own, Objects.equals(leader, member))
+                        : ShardStatus.State.JOINING,
                 standing.score(),
                 newest == null
                         ? standing.eligible()

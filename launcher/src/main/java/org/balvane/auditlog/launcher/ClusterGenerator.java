@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +35,9 @@ import org.balvane.auditlog.storage.LogStore;
 /** Writes a test cluster's directory, which holds the private keys of all members. */
 public final class ClusterGenerator {
     /** A node listens on its port with TCP and UDP, and serves HTTP on the next. */
-    private static final int PORTS_PER_NODE = 2;
+    static final int PORTS_PER_NODE = 2;
     /** HTTP and syslog, after the ports of all nodes. */
-    private static final int PORTS_PER_GATEWAY = 2;
+    static final int PORTS_PER_GATEWAY = 2;
 
     // Below the ephemeral ports, so that no outgoing connection takes the port of a stopped node.
     private static final String DEFAULT_PORT_RANGE = "10000-16383";
@@ -129,7 +130,12 @@ public final class ClusterGenerator {
 
     /** Returns the start of a range of loopback ports that is free now and fits all nodes of {@code hosts}. */
     public static int findFreeBasePort(HostAssignment hosts) {
-        int portCount = hosts.getMemberCount() * (hosts.getShardCount() * PORTS_PER_NODE + PORTS_PER_GATEWAY);
+        return findFreePorts(
+                hosts.getMemberCount() * (hosts.getShardCount() * PORTS_PER_NODE + PORTS_PER_GATEWAY), Set.of());
+    }
+
+    /** Returns the first of {@code portCount} consecutive loopback ports that are free and not in {@code usedPorts}. */
+    static int findFreePorts(int portCount, Set<Integer> usedPorts) {
         String range = System.getenv().getOrDefault(PORT_RANGE_VARIABLE, DEFAULT_PORT_RANGE);
         if (!range.matches("[0-9]{1,5}-[0-9]{1,5}")) {
             throw new FormatException(
@@ -142,7 +148,8 @@ public final class ClusterGenerator {
         int choiceCount = lastPort - firstPort + 2 - portCount;
         for (int attempt = 0; choiceCount > 0 && attempt < PORT_ATTEMPT_COUNT; attempt++) {
             int basePort = firstPort + RANDOM.nextInt(choiceCount);
-            if (IntStream.range(basePort, basePort + portCount).allMatch(ClusterGenerator::isPortFree)) {
+            if (IntStream.range(basePort, basePort + portCount)
+                    .allMatch(port -> !usedPorts.contains(port) && isPortFree(port))) {
                 return basePort;
             }
         }
@@ -204,15 +211,7 @@ public final class ClusterGenerator {
         int firstGatewayPort = nodes.stream().mapToInt(PlannedNode::port).max().orElseThrow() + PORTS_PER_NODE;
 
         for (int number = 0; number < members.size(); number++) {
-            MemberDirectory member = directory.getMember(number);
-            member.createClient(member.getClientFile(), genesisFile, chain, new ClientId(number, 0));
-            member.createOperator(genesisFile);
-            int gatewayPort = firstGatewayPort + number * PORTS_PER_GATEWAY;
-            // A trial cluster takes every protocol, plain syslog too.
-            GatewaySetup.create(
-                    member.getGatewayDirectory(),
-                    member.getClientFile(),
-                    new GatewaySetup.Options("127.0.0.1", gatewayPort, gatewayPort + 1, true, false));
+            createClients(directory, chain, number, firstGatewayPort + number * PORTS_PER_GATEWAY);
         }
         int timerScale = nodes.stream().map(PlannedNode::host).allMatch(Member::isLoopbackHost)
                 ? NodeDensity.createForLocalMachine(nodes.size()).getTimerScale()
@@ -231,6 +230,19 @@ public final class ClusterGenerator {
             member.createNode(genesisFile, id, node.port() + 1, overrides);
             LogStore.initialize(member.readDataDirectory(id.shard()), chain.getOrigin(id.shard()), id.member());
         }
+    }
+
+    /** Writes client 0, the operator and the gateway of member {@code number}. */
+    static void createClients(ClusterDirectory directory, ConfigurationChain chain, int number, int gatewayPort)
+            throws IOException {
+        MemberDirectory member = directory.getMember(number);
+        member.createClient(member.getClientFile(), directory.getGenesisFile(), chain, new ClientId(number, 0));
+        member.createOperator(directory.getGenesisFile());
+        // A trial cluster takes every protocol, plain syslog too.
+        GatewaySetup.create(
+                member.getGatewayDirectory(),
+                member.getClientFile(),
+                new GatewaySetup.Options("127.0.0.1", gatewayPort, gatewayPort + 1, true, false));
     }
 
     private static List<String> listAddresses(List<PlannedNode> nodes, int member) {

@@ -198,6 +198,15 @@ public record MemberDirectory(Path path) {
         CertificateAuthority.read(getAuthorityFile()).issueNode(node.shard()).write(getNodeTlsFile(node.shard()));
     }
 
+    /** Like {@link #createNode}, with the settings of the same shard's node of {@code template}, a member of the same cluster directory. */
+    void copyNode(MemberDirectory template, NodeId node, int httpPort) throws IOException {
+        writeNodeSettings(
+                node.shard(),
+                Files.readString(template.getNodeSettingsFile(node.shard())),
+                List.of("member = " + node.member(), "http_port = " + httpPort));
+        CertificateAuthority.read(getAuthorityFile()).issueNode(node.shard()).write(getNodeTlsFile(node.shard()));
+    }
+
     /** Applies {@code overrides}, which are TOML lines, to an existing node.toml. */
     public void updateNodeSettings(int shard, List<String> overrides) throws IOException {
         writeNodeSettings(shard, Files.readString(getNodeSettingsFile(shard)), overrides);

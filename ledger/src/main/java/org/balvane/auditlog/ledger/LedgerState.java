@@ -284,7 +284,15 @@ public final class LedgerState {
 
     public Standing getStanding(int member) {
         if (!getConfigurations().getNewest().isVoter(member)) {
-            return new Standing(0, false, false, 0, getLearners().contains(member) || member >= getConfigurations().getNewest().getSlotCount() ? "joining" : "retired");
+            return new Standing(
+                    0,
+                    false,
+                    false,
+                    0,
+                    getLearners().contains(member)
+                                    || member >= getConfigurations().getNewest().getSlotCount()
+                            ? "joining"
+                            : "retired");
         }
         LedgerSummary summary = header.summary();
         // The members that a REMOTE handover omits from the header still pass the gate.

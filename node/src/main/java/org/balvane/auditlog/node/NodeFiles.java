@@ -83,8 +83,9 @@ final class NodeFiles {
     }
 
     boolean hasSigningKey(Configuration configuration) {
-        return configuration.isVoter(settings.member()) && signingKeys.contains(
-                configuration.members().get(settings.member()).signingKey());
+        return configuration.isVoter(settings.member())
+                && signingKeys.contains(
+                        configuration.members().get(settings.member()).signingKey());
     }
 
     /** Loads new signing keys and a renewed TLS certificate, and saves new configurations. */

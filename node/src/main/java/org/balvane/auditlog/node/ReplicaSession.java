@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.Configuration;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -22,10 +20,12 @@ import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.format.curve.PrecomputingVerifier;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -191,7 +191,7 @@ final class ReplicaSession implements AutoCloseable {
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
                                     session.trustChangingMembers(session.replica.getCheckpointedState());
- session.replica.start();
+                                    session.replica.start();
                                     session.enforceRevocations(session.replica.getCheckpointedState());
                                     dispatcher.getMesh().getConnectedPeers().forEach(session::onPeerConnected);
                                 });
@@ -314,7 +314,8 @@ final class ReplicaSession implements AutoCloseable {
         List<Configuration> adjacent = List.of();
         if (pending != null) {
             adjacent = List.of(chain.getNewest(), pending.configuration());
-        } else if (chain.getEpoch() > 0 && !chain.getNewest().isVoter(context.files().getSettings().member())) {
+        } else if (chain.getEpoch() > 0
+                && !chain.getNewest().isVoter(context.files().getSettings().member())) {
             adjacent = List.of(chain.getConfiguration(chain.getEpoch() - 1));
         }
         context.endpoint().setAdjacentConfigurations(adjacent);

@@ -69,11 +69,12 @@ public record Expiry(CertifiedHeader last, int member, int signerEpoch, Member s
             int signerEpoch = Math.max(header.epoch(), configurations.getLastEpoch());
             List<Member> members = chain.getConfiguration(signerEpoch).members();
             Member signer = members.get(FormatException.checkRange("member", document.member(), 0, members.size() - 1));
-            if (!chain.getConfiguration(signerEpoch).isVoter(document.member()) || !chain.getVerifier()
-                    .verify(
-                            signer.adminKey(),
-                            buildMessage(header, document.signedAtMillis()),
-                            new Signature(Bytes.fromBase64(document.signature())))) {
+            if (!chain.getConfiguration(signerEpoch).isVoter(document.member())
+                    || !chain.getVerifier()
+                            .verify(
+                                    signer.adminKey(),
+                                    buildMessage(header, document.signedAtMillis()),
+                                    new Signature(Bytes.fromBase64(document.signature())))) {
                 throw new VerificationException("it lacks the signature of member " + document.member());
             }
             return new Expiry(
@@ -96,7 +97,9 @@ public record Expiry(CertifiedHeader last, int member, int signerEpoch, Member s
     public boolean isSignerCurrent(ConfigurationChain chain) {
         Member current = chain.getNewest().members().get(member);
         return signerEpoch >= chain.getEpoch()
-                || (chain.getNewest().isVoter(member) && current.name().equals(signer.name()) && current.adminKey().equals(signer.adminKey()));
+                || (chain.getNewest().isVoter(member)
+                        && current.name().equals(signer.name())
+                        && current.adminKey().equals(signer.adminKey()));
     }
 
     /** Returns the warning for a record whose signer is not current. */

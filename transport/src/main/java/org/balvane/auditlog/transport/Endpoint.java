@@ -1,6 +1,5 @@
 package org.balvane.auditlog.transport;
 
-import org.balvane.auditlog.format.MemberSet;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -21,9 +20,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.EpochTrust;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -82,7 +81,8 @@ public final class Endpoint implements AutoCloseable {
         this.configurations = configurations;
         this.bootId = bootId;
         this.activeEpoch = configurations.getEpoch();
-        this.tls = new TlsContext(credentials, new EpochTrust(configurations.getNewest(), configurations.getNewest(), List.of()));
+        this.tls = new TlsContext(
+                credentials, new EpochTrust(configurations.getNewest(), configurations.getNewest(), List.of()));
         // Unlike execute, schedule lets the loop read its sockets between a task and the task that it submits.
         this.loopBudget = new LoopBudget(
                 System::nanoTime,
@@ -127,7 +127,11 @@ public final class Endpoint implements AutoCloseable {
 
     /** Returns {@link #getAddress}, then any other address of a later epoch. A retired member keeps its last one. */
     public List<String> getAddresses(Identity.Node node) {
-        List<String> addresses = getTrustStore().streamConfigurationsOf(node.member()).map(configuration -> getAddress(configuration, node)).distinct().toList();
+        List<String> addresses = getTrustStore()
+                .streamConfigurationsOf(node.member())
+                .map(configuration -> getAddress(configuration, node))
+                .distinct()
+                .toList();
         return addresses.isEmpty() ? List.of(getAddress(configurations.getNewest(), node)) : addresses;
     }
 
@@ -202,7 +206,10 @@ public final class Endpoint implements AutoCloseable {
      */
     public synchronized void setEpochs(int newActiveEpoch, int peerEpoch) {
         activeEpoch = newActiveEpoch;
-        tls.setTrustStore(new EpochTrust(configurations.getConfiguration(peerEpoch), configurations.getNewest(), getTrustStore().adjacent()));
+        tls.setTrustStore(new EpochTrust(
+                configurations.getConfiguration(peerEpoch),
+                configurations.getNewest(),
+                getTrustStore().adjacent()));
         eventLoop.execute(this::reauthenticateConnections);
     }
 

@@ -109,10 +109,10 @@ public final class BenchCommand implements Callable<Integer> {
         ClusterDirectory directory = cluster.getDirectory();
         ConfigurationChain chain = GenesisFile.read(directory.getGenesisFile());
         int memberCount = chain.getNewest().getSlotCount();
-        MemberSet all = MemberSet.ofAll(memberCount);
+        MemberSet all = chain.getNewest().getVoters();
         MemberSet senders = memberList == null ? all : parseMembers(memberList, memberCount);
         List<Integer> shards = selectShards(chain.getNewest().shardCount());
-        LoadOptions.Load load = loadOptions.createLoad(memberCount, senders);
+        LoadOptions.Load load = loadOptions.createLoad(chain.getNewest(), senders);
         ClientOptions options = ClientOptions.DEFAULT
                 .withMaxBufferedBytes(BUFFER_BYTES)
                 .withTimeout(Duration.ofSeconds(FormatException.checkRange("--timeout", timeoutSeconds, 1, 86_400)));

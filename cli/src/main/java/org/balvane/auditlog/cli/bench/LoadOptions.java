@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.bench;
 
+import org.balvane.auditlog.format.Configuration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,12 +58,13 @@ final class LoadOptions {
     record Load(Workload workload, Duration warmup, Duration duration) {}
 
     /** Validates the options and returns the part of the load that {@code senders} send. */
-    Load createLoad(int memberCount, MemberSet senders) throws IOException {
+    Load createLoad(Configuration configuration, MemberSet senders) throws IOException {
+ int memberCount = configuration.getSlotCount();
         Duration warmup = toDuration(checkRange("--warmup", warmupSeconds, 0, MAX_SECONDS));
         Duration duration = durationSeconds == null
                 ? Duration.ofMillis(1)
                 : toDuration(checkRange("--duration", durationSeconds, 0.001, MAX_SECONDS));
-        MemberSet all = MemberSet.ofAll(memberCount);
+        MemberSet all = configuration.getVoters();
         Workload workload;
         if (traceFile != null && payloadFile != null) {
             TraceWorkload trace = new TraceWorkload(traceFile, payloadFile, memberCount, senders);

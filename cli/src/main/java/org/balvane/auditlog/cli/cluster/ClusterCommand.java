@@ -10,9 +10,12 @@ import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.PolicyOptions;
+import org.balvane.auditlog.cli.membership.LocalMembership;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.launcher.ClusterGenerator;
@@ -101,12 +104,30 @@ public final class ClusterCommand {
             }
         }
 
-        void checkMatches(NodeId lastNode) {
-            if ((memberCount != null && memberCount != lastNode.member() + 1)
-                    || (shardCount != null && shardCount != lastNode.shard() + 1)) {
-                throw new FormatException("the existing cluster has --members " + (lastNode.member() + 1) + " --shards "
-                        + (lastNode.shard() + 1) + "; these counts are fixed at genesis");
+        void checkMatches(List<NodeId> nodes) {
+            int existingShardCount = nodes.getLast().shard() + 1;
+            int existingMemberCount = nodes.size() / existingShardCount;
+            if ((memberCount != null && memberCount != existingMemberCount)
+                    || (shardCount != null && shardCount != existingShardCount)) {
+                throw new FormatException(
+                        "the existing cluster has --members " + existingMemberCount + " --shards " + existingShardCount
+                                + "; the shard count is fixed at genesis, and 'cluster add-member' and 'remove-member' change the members");
             }
+        }
+    }
+
+    static final class ChangeOptions {
+        @Mixin
+        DirectoryOption directory = new DirectoryOption();
+
+        @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long each step may wait (default 120).")
+        int timeoutSeconds = 120;
+
+        LocalMembership open() {
+            return new LocalMembership(
+                    directory.path,
+                    Duration.ofSeconds(FormatException.checkRange("--timeout", timeoutSeconds, 1, 86_400)),
+                    System.out::println);
         }
     }
 
@@ -121,8 +142,12 @@ public final class ClusterCommand {
         List<NodeId> select(LocalCluster cluster) {
             NodeId lastNode = cluster.getNodes().getLast();
             FormatException.checkRange("--member", member, 0, lastNode.member());
+            List<NodeId> nodes = cluster.selectNodes(node -> node.member() == member);
+            if (nodes.isEmpty()) {
+                throw new FormatException("--member is " + member + ", which has left the cluster");
+            }
             if (shard == null) {
-                return cluster.selectNodes(node -> node.member() == member);
+                return nodes;
             }
             return List.of(new NodeId(member, FormatException.checkRange("--shard", shard, 0, lastNode.shard())));
         }
@@ -167,7 +192,7 @@ public final class ClusterCommand {
         if (host == null && !new ClusterDirectory(directory.path).isGenerated()) {
             layout.generate(directory.path, null);
         } else {
-            layout.checkMatches(directory.open().getNodes().getLast());
+            layout.checkMatches(directory.open().getNodes());
             layout.checkPolicyMatches(new ClusterDirectory(directory.path).getGenesisFile());
             ClusterGenerator.updateOptions(directory.path, layout.settings, layout.jvmOptions);
         }
@@ -187,6 +212,35 @@ public final class ClusterCommand {
     void stopCluster(@Mixin DirectoryOption directory) throws IOException, InterruptedException {
         LocalCluster cluster = directory.open();
         cluster.stop(cluster.getNodes());
+    }
+
+    @Command(
+            name = "add-member",
+            description = "Signs and activates a new member, and returns once it votes in every shard.")
+    void addMember(
+            @Mixin ChangeOptions options,
+            @Option(
+                            names = "--count",
+                            paramLabel = "N",
+                            defaultValue = "1",
+                            description = "Members to add in this one change.")
+                    int count)
+            throws IOException, VerificationException, InterruptedException, TimeoutException {
+        options.open()
+                .changeMembers(FormatException.checkRange("--count", count, 1, Limits.MAX_MEMBER_COUNT), List.of());
+    }
+
+    @Command(name = "remove-member", description = "Signs and activates a member's removal, and stops its nodes.")
+    void removeMember(
+            @Mixin ChangeOptions options,
+            @Option(
+                            names = "--member",
+                            required = true,
+                            paramLabel = "M",
+                            description = "The member number. Repeatable.")
+                    List<Integer> members)
+            throws IOException, VerificationException, InterruptedException, TimeoutException {
+        options.open().changeMembers(0, members);
     }
 
     @Command(name = "start", description = "Starts a member's nodes and returns once they listen.")

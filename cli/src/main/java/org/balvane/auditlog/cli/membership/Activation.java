@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,63 +18,127 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.RefusedException;
 import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.client.UnavailableException;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.tls.Identity;
 
 /** Submits a successor until every shard has activated it. A stopped shard does not hold up the others. */
 final class Activation {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    private Activation() {}
+    private final SignedConfiguration successor;
+    private final int epoch;
+    private final Replacements replacements;
+    private final VersionRequirement requirement;
+    private final VoterChange voterChange;
+    private final Consumer<String> printLine;
 
-    static void activateSuccessor(
-            AuditLogClient client,
-            SignedConfiguration successor,
-            Replacements replacements,
-            VersionRequirement requirement,
-            Duration timeout,
-            IntConsumer onActive)
-            throws IOException, VerificationException, InterruptedException, TimeoutException {
-        int epoch = successor.configuration().epoch();
+    /** Nodes pass a configuration on to the other shards, so all must be ready before the first request. */
+    private boolean isSubmitted;
+
+    Activation(Configuration previous, SignedConfiguration successor, Consumer<String> printLine) {
+        this.successor = successor;
+        this.printLine = printLine;
+        epoch = successor.configuration().epoch();
+        replacements = Replacements.checkSuccessor(previous, successor.configuration());
+        requirement = new VersionRequirement(previous, successor.configuration());
+        voterChange = new VoterChange(previous, successor.configuration());
+    }
+
+    boolean hasNewcomers() {
+        return !voterChange.getJoining().isEmpty();
+    }
+
+    boolean endsCredential(Identity identity) {
+        MemberSet endedMembers = replacements.members().union(voterChange.getLeaving());
+        return switch (identity) {
+            case Identity.Client(ClientId id) ->
+                successor.configuration().revokedClients().contains(id) || endedMembers.contains(id.member());
+            case Identity.Operator(int member) -> endedMembers.contains(member);
+            case Identity.Node node -> endedMembers.contains(node.member());
+            case Identity.Auditor(String name) ->
+                successor.configuration().auditors().stream()
+                        .noneMatch(auditor -> auditor.name().equals(name));
+        };
+    }
+
+    /** Waits until no shard has a reason to refuse the successor, or one has activated it. */
+    void waitUntilSafe(AuditLogClient client, Duration timeout) throws InterruptedException, TimeoutException {
         Instant deadline = Instant.now().plus(timeout);
-        Set<Integer> pendingShards =
-                IntStream.range(0, client.getShardCount()).boxed().collect(Collectors.toCollection(TreeSet::new));
-        for (boolean isSubmitted = false; ; Thread.sleep(POLL_INTERVAL)) {
-            List<ShardStatus> statuses = pendingShards.stream().map(client::fetchStatus).toList().stream()
-                    .map(CompletableFuture::join)
-                    .toList();
+        while (!isSubmitted) {
+            List<ShardStatus> statuses = fetchStatuses(client, listShards(client));
+            Optional<String> problem = statuses.stream()
+                    .flatMap(status -> Stream.of(
+                            requirement.findProblem(status),
+                            replacements.findProblem(status),
+                            voterChange.findProblem(status)))
+                    .filter(Objects::nonNull)
+                    .findFirst();
+            if (problem.isEmpty() || statuses.stream().anyMatch(this::isActive)) {
+                return;
+            }
+            if (Instant.now().isAfter(deadline)) {
+                throw new TimeoutException("nothing was submitted: " + problem.get() + describeNodeError(statuses));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns once every shard has logged the successor, so that its newcomers can connect. */
+    void announce(AuditLogClient client, Duration timeout)
+            throws IOException, VerificationException, InterruptedException, TimeoutException {
+        waitUntilSafe(client, timeout);
+        isSubmitted = true;
+        for (int shard : listShards(client)) {
+            client.announceConfiguration(shard, successor);
+            printLine.accept("shard " + shard + ": epoch " + epoch + " is logged, and activates once members "
+                    + voterChange.getJoining() + " have caught up");
+        }
+    }
+
+    /** Returns once every shard has activated the successor, and needs nothing more from a leaving member. */
+    void activate(AuditLogClient client, Duration timeout)
+            throws IOException, VerificationException, InterruptedException, TimeoutException {
+        Instant deadline = Instant.now().plus(timeout);
+        waitUntilSafe(client, timeout);
+        Set<Integer> pendingShards = listShards(client);
+        while (true) {
+            List<ShardStatus> statuses = fetchStatuses(client, pendingShards);
             for (ShardStatus status : statuses) {
-                if (status.epoch() >= epoch && hasCheckpoint(status)) {
+                if (isActive(status) && voterChange.findHistoryProblem(status) == null) {
                     pendingShards.remove(status.shard());
-                    onActive.accept(status.shard());
-                    isSubmitted = true;
+                    printLine.accept("shard " + status.shard() + ": epoch " + epoch + " is active");
+                } else if (!isActive(status) && status.available()) {
+                    submitSuccessor(client, status.shard());
                 }
             }
             if (pendingShards.isEmpty()) {
                 return;
             }
-            // Nodes pass a configuration on to the other shards, so all must be ready before the first request.
-            Optional<String> problem = isSubmitted
-                    ? Optional.empty()
-                    : statuses.stream()
-                            .flatMap(status ->
-                                    Stream.of(requirement.findProblem(status), replacements.findProblem(status)))
-                            .filter(Objects::nonNull)
-                            .findFirst();
-            for (ShardStatus status : statuses) {
-                if (problem.isEmpty() && status.available() && pendingShards.contains(status.shard())) {
-                    isSubmitted = true;
-                    submitSuccessor(client, status.shard(), successor);
-                }
-            }
             if (Instant.now().isAfter(deadline)) {
-                throw new TimeoutException(problem.map(cause -> "nothing was submitted: " + cause)
-                                .orElse("shards " + pendingShards + " have not confirmed epoch " + epoch
-                                        + " yet; submit it again")
-                        + describeNodeError(statuses));
+                throw new TimeoutException("shards " + pendingShards + " have not confirmed epoch " + epoch
+                        + " yet; submit it again" + describeNodeError(statuses));
             }
+            Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    private static Set<Integer> listShards(AuditLogClient client) {
+        return IntStream.range(0, client.getShardCount()).boxed().collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static List<ShardStatus> fetchStatuses(AuditLogClient client, Set<Integer> shards) {
+        return shards.stream().map(client::fetchStatus).toList().stream()
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    private boolean isActive(ShardStatus status) {
+        return status.epoch() >= epoch && hasCheckpoint(status);
     }
 
     /** Without a checkpoint, the status names the client's epoch instead of the shard's. */
@@ -82,7 +146,7 @@ final class Activation {
         return status.nodes().stream().anyMatch(node -> node.lagBlocks() != null);
     }
 
-    private static void submitSuccessor(AuditLogClient client, int shard, SignedConfiguration successor)
+    private void submitSuccessor(AuditLogClient client, int shard)
             throws IOException, VerificationException, InterruptedException {
         try {
             client.submitConfiguration(shard, successor);

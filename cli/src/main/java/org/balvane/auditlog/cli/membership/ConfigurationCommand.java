@@ -2,6 +2,7 @@ package org.balvane.auditlog.cli.membership;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
@@ -13,11 +14,11 @@ import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.UnavailableException;
-import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.LedgerVersion;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SuccessorVotes;
@@ -25,7 +26,6 @@ import org.balvane.auditlog.format.SuccessorVotes.Phase;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.LedgerRule;
-import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -171,32 +171,38 @@ public final class ConfigurationCommand {
 
     @Command(
             name = "submit",
-            description = "Joins a quorum's signatures, and waits until every shard has activated the successor.")
+            description =
+                    "Joins a quorum's signatures, and waits until every shard has activated the successor or, if it adds members, has logged it.")
     void submitProposal(
             @Mixin GenesisOption genesis,
             @Mixin ClientMixin clientOptions,
+            @Option(names = "--wait", description = "Also wait until the added members have caught up and vote.")
+                    boolean waitsForNewcomers,
             @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of sign.") List<Path> files)
             throws IOException, VerificationException, InterruptedException, TimeoutException {
         ConfigurationChain known = genesis.readChain();
         SignedConfiguration successor = new VoteCollector(known, this::printWarning).collectSignatures(files);
         ConfigurationChain chain = known.extendAll(List.of(successor));
         int epoch = successor.configuration().epoch();
-        Replacements replacements =
-                Replacements.checkSuccessor(chain.getConfiguration(epoch - 1), successor.configuration());
+        Activation activation = new Activation(chain.getConfiguration(epoch - 1), successor, this::printLine);
         try (AuditLogClient client = clientOptions.openClient()) {
             checkSameCluster(chain, client);
-            if (isExcluded(client.getConfig().getIdentity(), successor.configuration(), replacements)
+            if (activation.endsCredential(client.getConfig().getIdentity())
                     && client.getConfigurations().getEpoch() < epoch) {
                 throw new FormatException(
                         "the change ends the credential of --client, which then cannot confirm the activation; expected another credential");
             }
-            Activation.activateSuccessor(
-                    client,
-                    successor,
-                    replacements,
-                    new VersionRequirement(chain.getConfiguration(epoch - 1), successor.configuration()),
-                    clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
-                    shard -> printLine("shard " + shard + ": epoch " + epoch + " is active"));
+            Duration timeout = clientOptions.getTimeout(ClientOptions.DEFAULT.timeout());
+            if (activation.hasNewcomers()) {
+                activation.announce(client, timeout);
+                // The newcomers join with this file.
+                GenesisFile.writeSuccessors(
+                        genesis.getFile(),
+                        chain.extendAll(client.getConfigurations().getSuccessors()));
+            }
+            if (waitsForNewcomers || !activation.hasNewcomers()) {
+                activation.activate(client, timeout);
+            }
             chain = chain.extendAll(client.getConfigurations().getSuccessors());
         }
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
@@ -218,13 +224,8 @@ public final class ConfigurationCommand {
     }
 
     private void printChanges(ConfigurationChain chain, Configuration successor) {
-        String violation = chain.findSuccessorViolation(successor);
-        if (violation != null) {
-            throw new FormatException(violation);
-        }
-        chain.checkCapacity(successor);
-        Replacements.checkSuccessor(chain.getNewest(), successor).checkNewAuthorities(chain, successor);
-        List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
+        SuccessorCheck.checkSuccessor(chain, successor);
+        List<String> changes = ConfigurationChanges.describe(chain.getNewest(), successor);
         if (changes.isEmpty()) {
             throw new FormatException("the proposal changes nothing");
         }
@@ -232,23 +233,17 @@ public final class ConfigurationCommand {
                 && !LedgerRule.CONFIGURATION_EXTENSION.isActiveIn(
                         LedgerVersion.readInitialVersion(chain.getConfiguration(0)))) {
             printWarning(
-                    "settings need ledger version 4 in every shard, and a signed successor blocks all other changes; check 'auditlog upgrade status' first");
+                    "settings and other members need ledger version 4 in every shard, and a signed successor blocks all other changes; check 'auditlog upgrade status' first");
+        }
+        MemberSet replaced =
+                Replacements.checkSuccessor(chain.getNewest(), successor).members();
+        if (!replaced.isEmpty()) {
+            printWarning(
+                    "members " + replaced
+                            + " count as lost disks until their new nodes have caught up; with --add-member and --remove-member, a newcomer catches up first");
         }
         changes.forEach(this::printLine);
         printLine("epoch " + successor.epoch() + ", hash " + successor.computeHash());
-    }
-
-    private static boolean isExcluded(Identity identity, Configuration successor, Replacements replacements) {
-        return switch (identity) {
-            case Identity.Client(ClientId id) ->
-                successor.revokedClients().contains(id)
-                        || replacements.members().contains(id.member());
-            case Identity.Operator(int member) -> replacements.members().contains(member);
-            case Identity.Node node -> replacements.members().contains(node.member());
-            case Identity.Auditor(String name) ->
-                successor.auditors().stream()
-                        .noneMatch(auditor -> auditor.name().equals(name));
-        };
     }
 
     private static void checkSameCluster(ConfigurationChain chain, AuditLogClient client) {

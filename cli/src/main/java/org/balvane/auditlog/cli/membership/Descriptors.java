@@ -55,7 +55,8 @@ final class Descriptors {
     /** Rejects what {@link Configuration} allows but no cluster can run: shared addresses and shared TLS authorities. */
     static Configuration checkDeployable(Configuration configuration) {
         Set<Object> used = new HashSet<>();
-        for (Member member : configuration.members()) {
+        for (int number : configuration.getVoters()) {
+            Member member = configuration.members().get(number);
             for (String address : member.addresses()) {
                 if (!used.add(address)) {
                     throw new FormatException("member " + member.name() + " repeats the address " + address);

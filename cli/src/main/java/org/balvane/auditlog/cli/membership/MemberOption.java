@@ -17,6 +17,12 @@ public final class MemberOption {
     @Option(names = "--directory", required = true, paramLabel = "D", description = "The member's private directory.")
     private Path directory;
 
+    static MemberOption of(MemberDirectory member) {
+        MemberOption option = new MemberOption();
+        option.directory = member.path();
+        return option;
+    }
+
     public MemberDirectory getDirectory() {
         return new MemberDirectory(directory);
     }
@@ -28,7 +34,7 @@ public final class MemberOption {
     /** Returns the number of the member whose admin key, current or replaced, the directory holds. */
     public int findNumber(Configuration configuration) throws IOException {
         Set<PublicKey> keys = getDirectory().readAdminKeys().keySet();
-        return IntStream.range(0, configuration.getSlotCount())
+        return IntStream.of(configuration.getVoters().toArray())
                 .filter(member ->
                         keys.contains(configuration.members().get(member).adminKey()))
                 .findFirst()

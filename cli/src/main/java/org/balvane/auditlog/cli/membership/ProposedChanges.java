@@ -15,7 +15,9 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,8 +27,21 @@ final class ProposedChanges {
     @Option(
             names = "--member",
             paramLabel = "M=DESCRIPTOR",
-            description = "Rotate member M's keys, which keeps its addresses, or, under another name, replace it.")
+            description =
+                    "Rotate member M's keys, which keeps its addresses. Under another name, the newcomer takes M's number at once, with an empty disk.")
     private Map<Integer, Path> memberDescriptors = Map.of();
+
+    @Option(
+            names = "--add-member",
+            paramLabel = "DESCRIPTOR",
+            description = "Add a member, which votes once it has caught up.")
+    private List<Path> addedDescriptors = List.of();
+
+    @Option(
+            names = "--remove-member",
+            paramLabel = "M",
+            description = "Retire member M. With --add-member, this replaces it.")
+    private List<Integer> removedMembers = List.of();
 
     @Option(names = "--move", paramLabel = "M:S=HOST:PORT", description = "Move member M's node of shard S.")
     private Map<String, String> addressesByNode = Map.of();
@@ -43,9 +58,17 @@ final class ProposedChanges {
     @Mixin
     private PolicyOptions policy = new PolicyOptions();
 
+    private static final String NEWCOMER_REMEDY = "a newcomer needs new keys from 'member create'";
     private static final Pattern NUMBER_PAIR = Pattern.compile("([0-9]{1,3}):([0-9]{1,10})");
 
     private record MemberItem(int member, int number) {}
+
+    static ProposedChanges ofMembers(List<Path> addedDescriptors, List<Integer> removedMembers) {
+        ProposedChanges changes = new ProposedChanges();
+        changes.addedDescriptors = addedDescriptors;
+        changes.removedMembers = removedMembers;
+        return changes;
+    }
 
     Configuration createSuccessor(ConfigurationChain chain) throws IOException {
         Configuration current = chain.getNewest();
@@ -54,21 +77,26 @@ final class ProposedChanges {
             MemberItem item = parseItem("--revoke", client, current, Integer.MAX_VALUE);
             revoked.add(new ClientId(item.member(), item.number()));
         }
+        List<Member> members = updateMembers(chain);
+        MemberSet retired = addMembers(chain, members);
+        for (int member : removedMembers) {
+            retired = retired.with(checkVoter("--remove-member", member, current));
+        }
         return Descriptors.checkDeployable(new Configuration(
                 current.epoch() + 1,
                 chain.getNewestHash(),
                 current.shardCount(),
-                updateMembers(chain),
+                members,
                 updateAuditors(current),
                 List.copyOf(revoked),
-                policy.applyTo(current.extension())));
+                policy.applyTo(current.extension()).withRetired(retired)));
     }
 
     private List<Member> updateMembers(ConfigurationChain chain) throws IOException {
         Configuration current = chain.getNewest();
         List<Member> members = new ArrayList<>(current.members());
         for (Map.Entry<Integer, Path> entry : memberDescriptors.entrySet()) {
-            int number = FormatException.checkRange("--member number", entry.getKey(), 0, members.size() - 1);
+            int number = checkVoter("--member number", entry.getKey(), current);
             members.set(number, applyDescriptor(chain, number, entry.getValue()));
         }
         addressesByNode.forEach((node, address) -> {
@@ -84,14 +112,57 @@ final class ProposedChanges {
         return members;
     }
 
+    /** Adds the newcomers to {@code members}, and returns the numbers that stay retired. */
+    private MemberSet addMembers(ConfigurationChain chain, List<Member> members) throws IOException {
+        MemberSet retired = chain.getNewest().extension().retired();
+        for (Path file : addedDescriptors) {
+            Member newcomer = Descriptors.readMember(file);
+            checkNoRetiredKey(chain, newcomer, file, NEWCOMER_REMEDY);
+            // A name that returns keeps its number, and so its ban.
+            MemberSet reusable =
+                    retired.filter(number -> members.get(number).name().equals(newcomer.name()));
+            if (reusable.isEmpty() && members.size() == Limits.MAX_MEMBER_COUNT) {
+                reusable = retired;
+            }
+            if (reusable.isEmpty()) {
+                members.add(newcomer);
+            } else {
+                int number = reusable.toArray()[0];
+                members.set(number, newcomer);
+                retired = retired.without(number);
+            }
+        }
+        return retired;
+    }
+
+    private static int checkVoter(String option, int member, Configuration current) {
+        if (!current.isVoter(FormatException.checkRange(option, member, 0, current.getSlotCount() - 1))) {
+            throw new FormatException(option + " is " + member + ", which is retired in epoch " + current.epoch());
+        }
+        return member;
+    }
+
     /** A rotation's descriptor may come from an older chain, so it must undo neither a move nor another rotation. */
     private static Member applyDescriptor(ConfigurationChain chain, int number, Path file) throws IOException {
         Member described = Descriptors.readMember(file);
         Member current = chain.getNewest().members().get(number);
         boolean isReplacement = described.isReplacementOf(current);
         String remedy = isReplacement
-                ? "a newcomer needs new keys from 'member create'"
+                ? NEWCOMER_REMEDY
                 : "its member must run 'configuration fetch' and then 'member rotate' again";
+        checkNoRetiredKey(chain, described, file, remedy);
+        if (isReplacement) {
+            return described;
+        }
+        return new Member(
+                current.name(),
+                described.adminKey(),
+                described.signingKey(),
+                current.tlsAuthority(),
+                current.addresses());
+    }
+
+    private static void checkNoRetiredKey(ConfigurationChain chain, Member described, Path file, String remedy) {
         for (Map.Entry<String, PublicKey> key : List.of(
                 Map.entry("a signing key", described.signingKey()), Map.entry("an admin key", described.adminKey()))) {
             int lastEpoch = Replacements.findLastEpoch(
@@ -102,15 +173,6 @@ final class ProposedChanges {
                         + (lastEpoch + 1) + "; " + remedy);
             }
         }
-        if (isReplacement) {
-            return described;
-        }
-        return new Member(
-                current.name(),
-                described.adminKey(),
-                described.signingKey(),
-                current.tlsAuthority(),
-                current.addresses());
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

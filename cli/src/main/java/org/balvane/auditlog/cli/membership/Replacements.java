@@ -2,6 +2,8 @@ package org.balvane.auditlog.cli.membership;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
@@ -14,20 +16,20 @@ import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The members that a successor replaces. Their nodes start on empty disks, and recover only from a quorum of intact ones.
+ * The members that a successor replaces under their own numbers. Their nodes start on empty disks, and recover only from a quorum of intact ones.
  *
  * @param hasHistoryPolicy whether history may be coded before the successor activates
  */
 record Replacements(MemberSet members, boolean hasHistoryPolicy) {
     /** Throws if the members that remain are no quorum. */
     static Replacements checkSuccessor(Configuration current, Configuration successor) {
-        MemberSet members = MemberSet.select(
-                current.getSlotCount(),
-                member -> successor
+        MemberSet members = current.getVoters()
+                .intersect(successor.getVoters())
+                .filter(member -> successor
                         .members()
                         .get(member)
                         .isReplacementOf(current.members().get(member)));
-        int maxCount = current.getVoterCount() - current.getQuorum();
+        int maxCount = current.getVoters().intersect(successor.getVoters()).size() - successor.getQuorum();
         if (members.size() > maxCount) {
             throw new FormatException("the proposal replaces " + members.size() + " members; expected at most "
                     + maxCount + ", because new nodes recover from a quorum of intact disks");
@@ -37,7 +39,7 @@ record Replacements(MemberSet members, boolean hasHistoryPolicy) {
 
     /** Throws if a newcomer has an earlier TLS authority, whose certificates and sealed entries would count as its own. */
     void checkNewAuthorities(ConfigurationChain chain, Configuration successor) {
-        for (int number : members) {
+        for (int number : members.union(new VoterChange(chain.getNewest(), successor).getJoining())) {
             Bytes authority = successor.members().get(number).tlsAuthority();
             int lastEpoch = findLastEpoch(chain, member -> member.tlsAuthority().equals(authority));
             if (lastEpoch >= 0) {
@@ -48,13 +50,17 @@ record Replacements(MemberSet members, boolean hasHistoryPolicy) {
         }
     }
 
-    /** Returns the newest epoch in which any member meets {@code condition}, or -1. */
+    /** Returns the newest epoch in which any voter meets {@code condition}, or -1. */
     static int findLastEpoch(ConfigurationChain chain, Predicate<Member> condition) {
         int epoch = chain.getEpoch();
-        while (epoch >= 0 && chain.getConfiguration(epoch).members().stream().noneMatch(condition)) {
+        while (epoch >= 0 && streamVoters(chain.getConfiguration(epoch)).noneMatch(condition)) {
             epoch--;
         }
         return epoch;
+    }
+
+    private static Stream<Member> streamVoters(Configuration configuration) {
+        return IntStream.of(configuration.getVoters().toArray()).mapToObj(configuration.members()::get);
     }
 
     /** Returns why the activation could stop the shard permanently or lose its history, or null. */
@@ -73,7 +79,7 @@ record Replacements(MemberSet members, boolean hasHistoryPolicy) {
         }
         List<ShardStatus.Node> holders =
                 voters.stream().filter(node -> !node.fetchingHistory()).toList();
-        int minHolderCount = status.nodes().size() - status.quorum() + 1;
+        int minHolderCount = status.getMemberCount() - status.quorum() + 1;
         return holders.size() >= minHolderCount
                 ? findCustodyProblem(status)
                 : "of the members that remain, only " + listMembers(holders) + " have their history of shard "

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 record VersionRequirement(Configuration previous, Configuration successor) {
     /** Returns false if any shard that has activated {@code previous} can activate the successor. */
     boolean needsNewRule() {
-        return previous.extension().isEmpty() && !successor.extension().isEmpty();
+        return previous.extension().isEmpty()
+                && (!successor.extension().isEmpty() || successor.getSlotCount() > previous.getSlotCount());
     }
 
     /** Returns why the shard of {@code status} may be unable to activate the successor, or null. */
@@ -21,6 +22,6 @@ record VersionRequirement(Configuration previous, Configuration successor) {
         }
         return "shard " + status.shard()
                 + (version == null ? " reports no ledger version" : " is at ledger version " + version)
-                + ", and settings need version 4; every member must run 'auditlog upgrade activate' first";
+                + ", and settings and other members need version 4; every member must run 'auditlog upgrade activate' first";
     }
 }

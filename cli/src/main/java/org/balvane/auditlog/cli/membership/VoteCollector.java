@@ -13,7 +13,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -121,9 +120,9 @@ final class VoteCollector {
             }
         }
 
-        int quorum = chain.getNewest().getQuorum();
         Votes best = votesByMessage.values().stream()
-                .max(Comparator.<Votes>comparingInt(votes -> Math.min(votes.getSignerCount(), quorum))
+                .max(Comparator.<Votes>comparingInt(votes -> Math.min(
+                                0, votes.getSignerCount() - getSigners(votes).getQuorum()))
                         .thenComparingInt(votes -> votes.successor.epoch())
                         .thenComparingInt(Votes::round))
                 .orElse(null);
@@ -133,6 +132,7 @@ final class VoteCollector {
             }
         });
         inputProblems.forEach(problem -> printWarning.accept("ignored a file: " + problem));
+        int quorum = (best == null ? chain.getNewest() : getSigners(best)).getQuorum();
         if (best != null && best.getSignerCount() >= quorum) {
             return best;
         }
@@ -150,14 +150,19 @@ final class VoteCollector {
             throw new FormatException(file + " has epoch " + epoch + ", which does not follow epoch " + chain.getEpoch()
                     + "; 'configuration fetch' updates configurations.json");
         }
-        List<Member> voters = chain.getConfiguration(epoch - 1).members();
+        Configuration signers = getSigners(votes);
         for (Map.Entry<Integer, Signature> entry : votes.signatures.toMap().entrySet()) {
             int member = entry.getKey();
-            if (member >= voters.size()
-                    || !chain.getVerifier().verify(voters.get(member).adminKey(), votes.message, entry.getValue())) {
+            if (!signers.isVoter(member)
+                    || !chain.getVerifier()
+                            .verify(signers.members().get(member).adminKey(), votes.message, entry.getValue())) {
                 throw new VerificationException("the signature of member " + member + " is invalid");
             }
         }
+    }
+
+    private Configuration getSigners(Votes votes) {
+        return chain.getConfiguration(votes.successor.epoch() - 1);
     }
 
     private static String describeVotes(Votes votes) {

@@ -80,6 +80,7 @@ public record Disclosure(
         if (Collections.disjoint(fields.keySet(), DETAIL_FIELDS)) {
             // Without headers the entry's epoch is unknown, and the disclosure names no occupant of the member number.
             List<Author> occupants = IntStream.rangeClosed(0, chain.getEpoch())
+                    .filter(epoch -> chain.getConfiguration(epoch).isVoter(member))
                     .mapToObj(epoch -> Author.fromEpoch(chain, epoch, member))
                     .toList();
             return new Disclosure(

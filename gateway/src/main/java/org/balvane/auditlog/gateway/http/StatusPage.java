@@ -79,9 +79,7 @@ public final class StatusPage {
                 .forEach(name -> values.put(name, "unknown"));
         if (answerCount > 0) {
             values.put("health", describeHealth(shard));
-            values.put(
-                    "leaderName",
-                    shard.leader() == null ? "none" : nodes.get(shard.leader()).name());
+            values.put("leaderName", shard.leader() == null ? "none" : shard.getName(shard.leader()));
             values.put("currentTerm", shard.term());
             values.put(
                     "tolerated",

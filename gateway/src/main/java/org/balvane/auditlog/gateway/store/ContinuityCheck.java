@@ -251,7 +251,11 @@ public final class ContinuityCheck {
 
     /** Returns whether another member had this one's number. Its successor continues the sequences of its producers. */
     private boolean hasReplacedMember() {
-        return !getMemberName(0).equals(getNewestName());
+        return IntStream.range(0, client.getConfigurations().getEpoch())
+                .filter(epoch -> client.getConfigurations()
+                        .getConfiguration(epoch)
+                        .isVoter(client.getClientId().member()))
+                .anyMatch(epoch -> !getMemberName(epoch).equals(getNewestName()));
     }
 
     private String getNewestName() {

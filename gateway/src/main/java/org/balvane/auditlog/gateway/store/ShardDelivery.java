@@ -261,9 +261,14 @@ final class ShardDelivery implements Delivery.Store {
     private void requireReplacementActive() throws ExecutionException, InterruptedException {
         try {
             int epoch = client.fetchCheckpoint(shard).checkpoint().epoch();
-            if (!Author.fromEpoch(
-                            client.getConfigurations(), epoch, stream.getId().member())
-                    .equals(client.getConfig().getAuthor())) {
+            if (!client.getConfigurations()
+                            .getConfiguration(epoch)
+                            .isVoter(stream.getId().member())
+                    || !Author.fromEpoch(
+                                    client.getConfigurations(),
+                                    epoch,
+                                    stream.getId().member())
+                            .equals(client.getConfig().getAuthor())) {
                 throw new IOException(
                         "the shard's epoch is " + epoch + ", in which this client's member is not active");
             }

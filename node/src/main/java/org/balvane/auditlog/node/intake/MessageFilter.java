@@ -1,9 +1,9 @@
 package org.balvane.auditlog.node.intake;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Message;
@@ -79,7 +79,9 @@ public final class MessageFilter {
             }
         }
         if (type == Chunk.class || type == ChunkReply.class) {
-            return length <= TaggedCodec.SHORT_MESSAGE_BYTES + Limits.MAX_PAYLOAD_BYTES / (getConfiguration.get().getFaultLimit() + 1);
+            return length
+                    <= TaggedCodec.SHORT_MESSAGE_BYTES
+                            + Limits.MAX_PAYLOAD_BYTES / (getConfiguration.get().getFaultLimit() + 1);
         }
         return length <= MAX_UNREQUESTED_LENGTH || sender == getLeader.getAsInt();
     }

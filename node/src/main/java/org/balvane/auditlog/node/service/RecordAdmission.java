@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.format.PendingConfiguration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +10,13 @@ import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes and verifies the configurations and evidence that clients submit, off the event loop. The clients of one member
@@ -91,9 +91,7 @@ final class RecordAdmission {
                 record -> {
                     submittersByOwner.remove(owner);
                     record.ifPresent(context.replica()::submitRecord);
-                    session.respond(
-                            requestId,
-                            createResponse(record.orElse(null), state));
+                    session.respond(requestId, createResponse(record.orElse(null), state));
                 },
                 refusal -> {
                     submittersByOwner.remove(owner);
@@ -105,7 +103,8 @@ final class RecordAdmission {
     private static Response createResponse(@Nullable ControlRecord record, LedgerState state) {
         return switch (record) {
             case Evidence _ -> new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the ban yet");
-            case SignedConfiguration signed when state.createSuccessorRecord(signed) instanceof PendingConfiguration ->
+            case SignedConfiguration signed
+            when state.createSuccessorRecord(signed) instanceof PendingConfiguration ->
                 new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the change yet");
             case null, default -> new Response.Accepted();
         };

@@ -22,7 +22,8 @@ public final class ReplicaHealth {
     private boolean hasNewCheckpoint;
 
     /** {@code clockMillis} is the clock of the replica's timers. */
-    public ReplicaHealth(Replica replica, int member, Predicate<Configuration> hasSigningKey, LongSupplier clockMillis) {
+    public ReplicaHealth(
+            Replica replica, int member, Predicate<Configuration> hasSigningKey, LongSupplier clockMillis) {
         this.replica = replica;
         this.member = member;
         this.hasSigningKey = hasSigningKey;
@@ -66,7 +67,8 @@ public final class ReplicaHealth {
     String findVotingProblem() {
         Configuration active = getConfiguration();
         if (!active.isVoter(member)) {
-            return "the member is " + replica.getCheckpointedState().getStanding(member).reason();
+            return "the member is "
+                    + replica.getCheckpointedState().getStanding(member).reason();
         }
         return hasSigningKey.test(active) ? null : "signing_key_directory lacks the key of epoch " + active.epoch();
     }

@@ -1,14 +1,13 @@
 package org.balvane.auditlog.transport.datagram;
 
-import java.util.function.IntUnaryOperator;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.coding.ReedSolomon;
 import org.balvane.auditlog.transport.Counters;

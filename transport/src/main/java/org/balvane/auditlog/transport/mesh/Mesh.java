@@ -6,7 +6,6 @@ import java.security.cert.CertificateException;
 import java.util.Arrays;
 import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.Acceptor;
@@ -112,7 +111,10 @@ public final class Mesh {
                 endpoint.getPeerConfiguration().getQuorum(),
                 conditions);
         DatagramMessage datagramMessage = protection == null ? null : new DatagramMessage(channel, message, protection);
-        for (int member : recipients.intersect(MemberSet.ofAll(peers.length)).without(self.member()).toArray()) {
+        for (int member : recipients
+                .intersect(MemberSet.ofAll(peers.length))
+                .without(self.member())
+                .toArray()) {
             if (datagramMessage == null) {
                 peers[member].send(trafficClass, channel, message);
             } else {
@@ -151,7 +153,8 @@ public final class Mesh {
 
     /** Returns whether the bulk queue to {@code member} is short, so that a background transfer should continue. */
     public boolean isWritable(int member) {
-        Connection connection = member < peers.length ? peers[member].getLink(Purpose.BULK).getConnection() : null;
+        Connection connection =
+                member < peers.length ? peers[member].getLink(Purpose.BULK).getConnection() : null;
         return connection != null && connection.isWritable();
     }
 
@@ -192,7 +195,8 @@ public final class Mesh {
     private void addPeers(int slotCount) {
         while (peers.length < slotCount) {
             peers = Arrays.copyOf(peers, peers.length + 1);
-            peers[peers.length - 1] = new Peer(endpoint, new Identity.Node(peers.length - 1, self.shard()), listener, datagrams);
+            peers[peers.length - 1] =
+                    new Peer(endpoint, new Identity.Node(peers.length - 1, self.shard()), listener, datagrams);
         }
     }
 

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.transport.tls;
 
-import java.util.stream.Stream;
-import java.util.List;
-import org.balvane.auditlog.format.MemberSet;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.MemberSet;
 
 /**
  * Selects the configuration under which a certificate counts. Shards activate a configuration at different times, so a
@@ -36,7 +36,8 @@ public record EpochTrust(Configuration peers, Configuration newest, List<Configu
             return authenticateMember(certificate, holderEpoch);
         } catch (CertificateException e) {
             for (Configuration configuration : adjacent) {
-                if (new TrustStore(configuration).findIdentity(certificate) instanceof Identity.Node node && !peers.isVoter(node.member())) {
+                if (new TrustStore(configuration).findIdentity(certificate) instanceof Identity.Node node
+                        && !peers.isVoter(node.member())) {
                     return node;
                 }
             }

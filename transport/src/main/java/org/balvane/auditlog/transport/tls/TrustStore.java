@@ -1,6 +1,5 @@
 package org.balvane.auditlog.transport.tls;
 
-import org.jspecify.annotations.Nullable;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -11,6 +10,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.transport.tls.Subject.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps certificates to identities under one configuration. A certificate names its owner and must be signed directly by
@@ -32,7 +32,8 @@ public record TrustStore(Configuration configuration) {
                 if (candidate.name().equals(subject.owner())) {
                     verifyCertificate(certificate, subject, candidate.tlsAuthority());
                     if (!configuration.isVoter(member)) {
-                        throw new CertificateException("the owner of certificate " + subject + " is retired in epoch " + configuration.epoch());
+                        throw new CertificateException("the owner of certificate " + subject + " is retired in epoch "
+                                + configuration.epoch());
                     }
                     return identifyRole(member, subject);
                 }
