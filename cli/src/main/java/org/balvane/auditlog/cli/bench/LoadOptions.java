@@ -1,10 +1,10 @@
 package org.balvane.auditlog.cli.bench;
 
-import org.balvane.auditlog.format.Configuration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
@@ -59,7 +59,7 @@ final class LoadOptions {
 
     /** Validates the options and returns the part of the load that {@code senders} send. */
     Load createLoad(Configuration configuration, MemberSet senders) throws IOException {
- int memberCount = configuration.getSlotCount();
+        int memberCount = configuration.getSlotCount();
         Duration warmup = toDuration(checkRange("--warmup", warmupSeconds, 0, MAX_SECONDS));
         Duration duration = durationSeconds == null
                 ? Duration.ofMillis(1)
