@@ -130,7 +130,9 @@ public final class Gateway {
 
         ReceiptWriter receiptWriter = new ReceiptWriter(configurations::getChain);
         Appender appender = new Appender(files, client, requestSpool, receipts);
-        AccessLog accessLog = new AccessLog(files, requestSpool);
+        // A read at the standby must not take over the stream of requests.
+        AccessLog accessLog =
+                new AccessLog(files, settings.failover() == GatewaySettings.Failover.NONE ? requestSpool : sourceSpool);
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(

@@ -29,19 +29,26 @@ final class Primitives {
 
     private final Mac hmac;
 
-    /** Every entry has its own key, and this provider sets one up several times faster than the JDK's. */
-    private final Cipher decryptor;
+    /** Every entry has its own key. The JDK's provider sets one up several times slower, and needs thousands of calls to use the processor's AES. */
+    private final Cipher decryptor = createCipher();
 
-    private Cipher aes;
+    private Cipher encryptor = createCipher();
+
     private Bytes lastEncryptionKey = Bytes.EMPTY;
 
     private Primitives() {
         try {
             hmac = Mac.getInstance("HmacSHA256");
-            aes = Cipher.getInstance("AES/GCM/NoPadding");
-            decryptor = Cipher.getInstance(aes.getAlgorithm(), AmazonCorrettoCryptoProvider.INSTANCE);
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("HMAC or AES-GCM is unavailable", e);
+            throw new IllegalStateException("HMAC is unavailable", e);
+        }
+    }
+
+    private static Cipher createCipher() {
+        try {
+            return Cipher.getInstance("AES/GCM/NoPadding", AmazonCorrettoCryptoProvider.INSTANCE);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("AES-GCM is unavailable", e);
         }
     }
 
@@ -93,12 +100,13 @@ final class Primitives {
         byte[] output = new byte[header.length() + plaintext.length() + TAG_LENGTH];
         header.asByteBuffer().get(output, 0, header.length());
         return run(instance -> {
-            // The JDK refuses to encrypt twice in a row with one key and nonce, which a repeated seal does on purpose.
+            // The provider refuses to encrypt twice in a row with one key and nonce, which a repeated seal does on
+            // purpose.
             if (key.equals(instance.lastEncryptionKey)) {
-                instance.aes = Cipher.getInstance(instance.aes.getAlgorithm());
+                instance.encryptor = createCipher();
             }
             instance.lastEncryptionKey = key;
-            startCipher(instance.aes, Cipher.ENCRYPT_MODE, key, header)
+            startCipher(instance.encryptor, Cipher.ENCRYPT_MODE, key, header)
                     .doFinal(plaintext.array(), plaintext.offset(), plaintext.length(), output, header.length());
             return output;
         });

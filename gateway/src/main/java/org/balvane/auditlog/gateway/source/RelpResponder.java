@@ -5,10 +5,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.Spool;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the responses of one RELP session in order. A sender deletes an acknowledged message, so each waits for its receipt. That takes
@@ -64,10 +66,17 @@ final class RelpResponder implements AutoCloseable {
                 if (isWritable) {
                     spool.waitUntilSaved(response.positions().join());
                 }
+                // The receipts of many messages arrive together, and their responses share a write.
+                StringBuilder text = new StringBuilder(response.text());
+                int responseCount = 1;
+                for (; !response.isLast() && isSaved(pending.peek()); responseCount++) {
+                    response = pending.remove();
+                    text.append(response.text());
+                }
                 hasAcknowledgedAll = isWritable && response.isLast();
-                isWritable = isWritable && tryWrite(response.text());
+                isWritable = isWritable && tryWrite(text.toString());
                 lastResponseNanos = System.nanoTime();
-                unsentCount.decrementAndGet();
+                unsentCount.addAndGet(-responseCount);
                 if (response.isLast()) {
                     connection.close();
                     return;
@@ -76,6 +85,14 @@ final class RelpResponder implements AutoCloseable {
         } catch (InterruptedException | IOException _) {
             // The session has ended, and the sender repeats what was not acknowledged.
         }
+    }
+
+    /** The last response counts as unsaved, since it needs the result of all earlier writes. */
+    private boolean isSaved(@Nullable Response response) {
+        return response != null
+                && !response.isLast()
+                && response.positions().state() == Future.State.SUCCESS
+                && spool.isSaved(response.positions().resultNow());
     }
 
     private boolean tryWrite(String text) {

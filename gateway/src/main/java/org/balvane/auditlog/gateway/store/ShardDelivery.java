@@ -167,6 +167,7 @@ final class ShardDelivery implements Delivery.Store {
     void deliverForever() throws InterruptedException {
         boolean isSuperseded = false;
         String lastProblem = "";
+        Position takeoverStart = null;
         while (true) {
             Throwable problem;
             try {
@@ -182,7 +183,11 @@ final class ShardDelivery implements Delivery.Store {
             }
             // A conflict proves that no remaining entry can be included under its number, so new numbers are safe.
             isSuperseded |= hasReason(problem, AppendException.Reason.CONFLICT);
-            if (scope == RetryScope.FAILOVER_PEER && hasReason(problem, AppendException.Reason.CONFLICT)) {
+            // A second conflict at one position means that the peer is still active.
+            if (scope == RetryScope.FAILOVER_PEER
+                    && hasReason(problem, AppendException.Reason.CONFLICT)
+                    && !queue.getSavedEnd().equals(takeoverStart)) {
+                takeoverStart = queue.getSavedEnd();
                 LOG.info("Shard {}: taking over producer {} from the failover peer", shard, stream.getId());
                 continue;
             }

@@ -266,6 +266,12 @@ public final class Spool {
         return request != null && idempotency.hasContentHash(request.contentHash()) ? request.positions() : null;
     }
 
+    public boolean isSaved(List<Position> positions) {
+        return positions.stream()
+                .allMatch(position -> position.number()
+                        < shards.get(position.shard()).getSavedEnd().number());
+    }
+
     /** Blocks until the entries at {@code positions} are saved, also while a shard rejects the spool's producer. */
     public void waitUntilSaved(List<Position> positions) throws InterruptedException {
         while (true) {

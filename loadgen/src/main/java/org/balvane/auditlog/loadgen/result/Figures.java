@@ -10,6 +10,7 @@ import java.math.BigDecimal;
  * @param longestGapMs the longest time that a generator had an entry outstanding and got no receipt
  * @param leaderChangeCount the number of terms that ended, except those that their leader renewed
  * @param errorCount the number of entries without a receipt
+ * @param slowestAnswerMs the longest time to a receipt or an error
  */
 public record Figures(
         long offeredCount,
@@ -21,4 +22,5 @@ public record Figures(
         BigDecimal maxMs,
         BigDecimal longestGapMs,
         long leaderChangeCount,
-        long errorCount) {}
+        long errorCount,
+        BigDecimal slowestAnswerMs) {}

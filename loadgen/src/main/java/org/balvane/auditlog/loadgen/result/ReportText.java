@@ -62,6 +62,10 @@ public final class ReportText {
                         resources.maxSendLagMs()));
         report.errors()
                 .forEach((reason, count) -> text.append("Entries without a receipt: %s %s%n".formatted(count, reason)));
+        if (!report.errors().isEmpty()) {
+            text.append("The slowest receipt or error took %s ms%n"
+                    .formatted(report.overall().slowestAnswerMs()));
+        }
         return text + "Check of all receipts against the log: " + report.logCheck() + "\n";
     }
 

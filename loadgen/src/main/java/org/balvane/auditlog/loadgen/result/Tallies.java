@@ -74,13 +74,14 @@ public final class Tallies {
         if (plannedNanos < 0) {
             return;
         }
+        long micros = Math.max(0, failedNanos - plannedNanos) / 1000;
         if (isFlood) {
-            flood.recordError();
+            flood.recordError(micros);
             return;
         }
-        shards.get(shard).recordError();
-        members.get(member).recordError();
-        getSecond(plannedNanos).recordError();
+        shards.get(shard).recordError(micros);
+        members.get(member).recordError(micros);
+        getSecond(plannedNanos).recordError(micros);
         recordGaps(shard, member, plannedNanos, failedNanos);
     }
 

@@ -19,9 +19,11 @@ public final class Tally {
     private long errorCount;
     private long arrivalCount;
     private long longestGapMicros;
+    private long slowestErrorMicros;
 
     /** A stored tally; {@code latencies} is the compressed HdrHistogram, in microseconds and base64. */
-    public record Encoded(String latencies, long errorCount, long arrivalCount, long longestGapUs) {}
+    public record Encoded(
+            String latencies, long errorCount, long arrivalCount, long longestGapUs, long slowestErrorUs) {}
 
     public static Tally decode(Encoded encoded) {
         Tally tally = new Tally();
@@ -34,6 +36,7 @@ public final class Tally {
         tally.errorCount = encoded.errorCount();
         tally.arrivalCount = encoded.arrivalCount();
         tally.longestGapMicros = encoded.longestGapUs();
+        tally.slowestErrorMicros = encoded.slowestErrorUs();
         return tally;
     }
 
@@ -41,7 +44,11 @@ public final class Tally {
         ByteBuffer buffer = ByteBuffer.allocate(latencyMicros.getNeededByteBufferCapacity() + 1024);
         int length = latencyMicros.encodeIntoCompressedByteBuffer(buffer);
         return new Encoded(
-                Bytes.wrap(buffer.array(), 0, length).toBase64(), errorCount, arrivalCount, longestGapMicros);
+                Bytes.wrap(buffer.array(), 0, length).toBase64(),
+                errorCount,
+                arrivalCount,
+                longestGapMicros,
+                slowestErrorMicros);
     }
 
     /** Records the receipt of an entry that was planned in this group's period. */
@@ -49,9 +56,10 @@ public final class Tally {
         latencyMicros.recordValue(micros);
     }
 
-    /** Records that an entry planned in this group's period got no receipt. */
-    void recordError() {
+    /** Records that an entry planned in this group's period failed after {@code micros}. */
+    void recordError(long micros) {
         errorCount++;
+        slowestErrorMicros = Math.max(slowestErrorMicros, micros);
     }
 
     /** Records a receipt that arrived in this group's period, whenever its entry was planned. */
@@ -66,6 +74,7 @@ public final class Tally {
     void add(Tally other) {
         latencyMicros.add(other.latencyMicros);
         errorCount += other.errorCount;
+        slowestErrorMicros = Math.max(slowestErrorMicros, other.slowestErrorMicros);
         arrivalCount += other.arrivalCount;
         recordGap(other.longestGapMicros);
     }
@@ -86,7 +95,8 @@ public final class Tally {
                 computeQuantileMillis(1000),
                 toMillis(longestGapMicros),
                 leaderChangeCount,
-                errorCount);
+                errorCount,
+                toMillis(Math.max(slowestErrorMicros, latencyMicros.getMaxValue())));
     }
 
     /** Ranks each entry without a receipt above all others. */

@@ -14,19 +14,25 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.transport.api.Request;
 
 /**
  * Serves pages within one memory budget for all readers. A session gets its next page only after the previous one has
  * left the process, and pages grow only for a reader that keeps up. While stalled readers hold the budget, the others
- * get small pages instead of waiting. Confined to the event loop.
+ * get small pages instead of waiting. A page has at least one entry, so at twice the budget the members and auditors that hold
+ * pages wait after all. Confined to the event loop.
  */
 final class PageServer {
     private static final int MIN_PAGE_BYTES = 32 << 10;
     private static final int FIRST_PAGE_BYTES = 128 << 10;
     private static final int MAX_PAGE_BYTES = 4 << 20;
     private static final long BUDGET_BYTES = 16 << 20;
+    private static final long MAX_HELD_BYTES = 2 * BUDGET_BYTES;
+    /** A page's last entry can exceed its size by this much. */
+    private static final int MAX_EXCESS_BYTES = Limits.MAX_SEALED_ENTRY_BYTES;
+
     private static final long RETRY_MILLIS = 5;
 
     /** Each reader's rate while the shard is congested, about 500 KB/s: appends come first. */
@@ -40,6 +46,7 @@ final class PageServer {
     private record PageRequest(long requestId, Request.Read read, CertifiedHeader checkpoint) {}
 
     private static final class Reader {
+        final Object owner;
         final Deque<PageRequest> requests = new ArrayDeque<>();
         int pageBytes = FIRST_PAGE_BYTES;
 
@@ -48,6 +55,10 @@ final class PageServer {
 
         boolean building;
         long sentNanos;
+
+        Reader(Object owner) {
+            this.owner = owner;
+        }
     }
 
     private final LogHistory history;
@@ -61,6 +72,10 @@ final class PageServer {
     private final LongSupplier codedSize;
     private final Map<ClientSession, Reader> readers = new HashMap<>();
     private final Set<ClientSession> sendingSessions = new LinkedHashSet<>();
+    /** Their next page waits for the budget. */
+    private final Set<ClientSession> waitingSessions = new LinkedHashSet<>();
+
+    private final Map<Object, Long> heldBytesByOwner = new HashMap<>();
     private BlockBuffer buffer = new BlockBuffer();
 
     private long heldBytes;
@@ -76,7 +91,8 @@ final class PageServer {
     }
 
     void serve(ClientSession session, long requestId, Request.Read read, CertifiedHeader checkpoint) {
-        Reader reader = readers.computeIfAbsent(session, _ -> new Reader());
+        Reader reader = readers.computeIfAbsent(
+                session, _ -> new Reader(session.getPeer().getLimitKey()));
         reader.requests.addLast(new PageRequest(requestId, read, checkpoint));
         advanceReader(session, reader);
     }
@@ -85,7 +101,8 @@ final class PageServer {
         Reader reader = readers.remove(session);
         if (reader != null) {
             sendingSessions.remove(session);
-            heldBytes -= reader.heldBytes;
+            waitingSessions.remove(session);
+            holdBytes(reader, 0);
         }
         if (readers.isEmpty()) {
             buffer = new BlockBuffer();
@@ -104,6 +121,9 @@ final class PageServer {
             } else {
                 advanceReader(session, reader);
             }
+        }
+        for (ClientSession session : List.copyOf(waitingSessions)) {
+            advanceReader(session, Objects.requireNonNull(readers.get(session)));
         }
     }
 
@@ -128,9 +148,14 @@ final class PageServer {
             sendingSessions.remove(session);
             holdBytes(reader, 0);
         }
-        PageRequest request = reader.requests.pollFirst();
-        if (request != null) {
-            buildPage(session, reader, request);
+        if (reader.requests.isEmpty()) {
+            return;
+        }
+        if (heldBytes >= MAX_HELD_BYTES && heldBytesByOwner.containsKey(reader.owner)) {
+            waitingSessions.add(session);
+        } else {
+            waitingSessions.remove(session);
+            buildPage(session, reader, reader.requests.removeFirst());
         }
     }
 
@@ -142,7 +167,7 @@ final class PageServer {
                 request.read().maxBytes(), Math.clamp(BUDGET_BYTES - heldBytes, MIN_PAGE_BYTES, reader.pageBytes));
         reader.pageBytes = Math.min(4 * reader.pageBytes, MAX_PAGE_BYTES);
         reader.building = true;
-        holdBytes(reader, maxBytes);
+        holdBytes(reader, (long) maxBytes + MAX_EXCESS_BYTES);
         Request.Read read = request.read();
         boolean isCoded = read.firstIndex() < codedSize.getAsLong();
         BlockBuffer currentBuffer = isCoded ? new BlockBuffer() : buffer;
@@ -172,7 +197,10 @@ final class PageServer {
     }
 
     private void holdBytes(Reader reader, long byteCount) {
-        heldBytes += byteCount - reader.heldBytes;
+        long addedBytes = byteCount - reader.heldBytes;
+        heldBytes += addedBytes;
+        heldBytesByOwner.merge(reader.owner, addedBytes, Long::sum);
+        heldBytesByOwner.remove(reader.owner, 0L);
         reader.heldBytes = byteCount;
     }
 

@@ -100,9 +100,7 @@ final class ClientServiceTest implements ConnectionHandler {
         Identity.Node node = new Identity.Node(0, 0);
         Endpoint server = network.createEndpoint(network.authorities.getFirst().issueNode(0));
         server.listen(node, Sockets.resolveAddress(server.getAddress(node)), service, service);
-        connection = network.createEndpoint(network.authorities.getFirst().issueClient(0))
-                .connect(0, 0, this)
-                .get();
+        connectAsMember(0);
     }
 
     @AfterEach
@@ -144,9 +142,7 @@ final class ClientServiceTest implements ConnectionHandler {
         Bundle bundle = signBundle(chain.getState().getProducerState(PRODUCER), key);
         int sessionCount = 5;
         for (int session = 0; session < sessionCount; session++) {
-            connection = network.createEndpoint(network.authorities.getFirst().issueClient(0))
-                    .connect(0, 0, this)
-                    .get();
+            connectAsMember(0);
             sendAppend(bundle);
             TestNetwork.takeNext(computeTasks).run();
             TestNetwork.takeNext(replica.submittedBundles);
@@ -241,7 +237,37 @@ final class ClientServiceTest implements ConnectionHandler {
     }
 
     @Test
-    void aReadOfCodedHistoryDelaysNoOtherReader() throws Exception {
+    void memberThatHoldsThePageBudgetWaitsAndOthersDoNot() throws Exception {
+        storeCodedRange();
+        // These pages are never built, so they hold their budget as those of stalled readers do.
+        for (int count = 0; count < 128; count++) {
+            connectAsMember(0);
+            sendRequest(new Request.Read(new Freshness(0, false), 255, 1, false));
+            assertThat(takeEarlierResponses()).isEmpty();
+        }
+        connectAsMember(0);
+        long waitingRequestId = sendRequest(new Request.Read(new Freshness(0, false), 256, 1, false));
+        assertThat(takeEarlierResponses()).isEmpty();
+
+        connectAsMember(1);
+        long servedRequestId = sendRequest(new Request.Read(new Freshness(0, false), 256, 1, false));
+        assertThat(TestNetwork.takeNext(responses).requestId()).isEqualTo(servedRequestId);
+
+        TestNetwork.waitUntil("the waiting reader gets its page", () -> {
+            for (Runnable task = codedReadTasks.poll(); task != null; task = codedReadTasks.poll()) {
+                task.run();
+            }
+            return responses.stream().anyMatch(response -> response.requestId() == waitingRequestId);
+        });
+    }
+
+    private void connectAsMember(int member) throws Exception {
+        connection = network.createEndpoint(network.authorities.get(member).issueClient(0))
+                .connect(0, 0, this)
+                .get();
+    }
+
+    private void storeCodedRange() throws Exception {
         network.runOnLoop(() -> {
             TestCertificates certificates = new TestCertificates(network.keys, chain);
             chain.appendRecords(List.of(chain.signSettings(new HistoryPolicy(1000, 1 << 20).toSettings())));
@@ -255,12 +281,15 @@ final class ClientServiceTest implements ConnectionHandler {
                 store.commit(snapshot.certified(), () -> snapshot);
             }
         });
+    }
+
+    @Test
+    void aReadOfCodedHistoryDelaysNoOtherReader() throws Exception {
+        storeCodedRange();
         sendRequest(new Request.Read(new Freshness(0, false), 255, 1, false));
         Runnable codedRead = TestNetwork.takeNext(codedReadTasks);
 
-        connection = network.createEndpoint(network.authorities.getFirst().issueClient(0))
-                .connect(0, 0, this)
-                .get();
+        connectAsMember(0);
         sendRequest(new Request.Read(new Freshness(0, false), 256, 1, false));
 
         assertThat(TestNetwork.takeNext(responses).message()).isInstanceOf(Response.Page.class);
