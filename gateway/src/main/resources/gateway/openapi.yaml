@@ -340,7 +340,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: The same caller, key and entries get the original receipts. Other entries under that key get 422.
+      description: The same caller, key and entries get the original receipts, for retention_days. Other entries under that key get 422.
       schema: {type: string, minLength: 1, maxLength: 256}
     Disclose:
       name: disclose
