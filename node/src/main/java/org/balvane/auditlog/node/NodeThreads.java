@@ -22,15 +22,20 @@ final class NodeThreads implements AutoCloseable {
     private static final int MAX_COMPUTE_THREAD_COUNT = 4;
     private static final int QUERY_TIMEOUT_SECONDS = 5;
 
-    private final EventLoopGroup eventLoops = Sockets.createEventLoops("replica", 1);
-    private final EventLoop eventLoop = eventLoops.next();
+    /** Every member sends a few messages per block. At 45 members, the interval is a fourteenth of a block's. */
+    private static final long POLL_INTERVAL_NANOS_PER_MEMBER = 40_000;
+
+    private final EventLoopGroup eventLoops;
+    private final EventLoop eventLoop;
     private final Executor computeExecutor;
     private final Executor blockingExecutor;
     private final Executor codedReadExecutor =
             createPool("coded-read-", ServiceHost.CODED_READ_COUNT, Thread.NORM_PRIORITY);
     private final Executor decodingExecutor = createPool("decode-", 1, Thread.NORM_PRIORITY);
 
-    NodeThreads() {
+    NodeThreads(int memberCount) {
+        eventLoops = Sockets.createCoalescingEventLoop("replica", memberCount * POLL_INTERVAL_NANOS_PER_MEMBER);
+        eventLoop = eventLoops.next();
         int coreCount = Runtime.getRuntime().availableProcessors();
         eventLoop.execute(() -> Thread.currentThread().setPriority(Thread.MAX_PRIORITY));
         // Without a spare core, another thread would only add context switches.

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
@@ -44,9 +45,15 @@ public final class Sockets {
     /** Creates daemon event loop threads. The caller shuts the group down after it has closed its endpoints. */
     public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount,
+                threadCount, new DefaultThreadFactory(threadName, true), createHandlerFactory());
+    }
+
+    /** Creates one such thread, which polls its sockets at most once per {@code pollIntervalNanos}. */
+    public static EventLoopGroup createCoalescingEventLoop(String threadName, long pollIntervalNanos) {
+        return new MultiThreadIoEventLoopGroup(
+                1,
                 new DefaultThreadFactory(threadName, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                executor -> new CoalescingIoHandler(createHandlerFactory().newHandler(executor), pollIntervalNanos));
     }
 
     /** Returns why this process cannot select BBR congestion control, or null if it can. */
@@ -96,6 +103,10 @@ public final class Sockets {
     /** Makes the kernel close the connection once data stays unacknowledged for {@code timeoutMillis}; 0 disables it. */
     static void setAcknowledgementTimeout(Channel channel, int timeoutMillis) {
         channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
+    }
+
+    private static IoHandlerFactory createHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     private static @Nullable String selectBbr(Channel channel) {
