@@ -40,7 +40,7 @@ public final class DatagramSession {
     private final PeerLimits limits;
     private final Counters counters;
     private final SessionListener listener;
-    private final InetSocketAddress address;
+    private final byte[] address;
     private final MtuSearch mtu;
     private final long localToken;
     private final long remoteToken;
@@ -75,7 +75,7 @@ public final class DatagramSession {
         this.limits = transport.getLimits();
         this.counters = transport.getCounters();
         this.listener = listener;
-        this.address = address;
+        this.address = PacketVector.encodeAddress(address);
         this.mtu = new MtuSearch(probeLengths);
         this.localToken = localKey.token();
         this.remoteToken = remoteKey.token();

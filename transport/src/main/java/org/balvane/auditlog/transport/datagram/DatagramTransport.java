@@ -1,6 +1,7 @@
 package org.balvane.auditlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,6 +40,11 @@ public final class DatagramTransport {
         this.ownMember = ownMember;
         this.getMessageRate = getMessageRate;
         this.socket = new UdpSocket(endpoint.getEventLoop(), this::readDatagram);
+    }
+
+    /** Returns whether this platform has the system calls that the transport needs. Linux does. */
+    public static boolean isSupported() {
+        return Epoll.isAvailable();
     }
 
     /** Blocks until the socket is bound. It closes with the endpoint. */
@@ -103,7 +109,7 @@ public final class DatagramTransport {
 
     /** Queues the fragments of {@code batch}, which starts at index 0 of the scratch array. */
     void sendFragments(
-            InetSocketAddress address,
+            byte[] address,
             long token,
             int batchNumber,
             Bytes batch,
@@ -121,7 +127,7 @@ public final class DatagramTransport {
         int maxSegmentCount = usesOffload ? UdpSocket.getMaxSegmentCount(datagramLength) : 1;
         for (int start = 0; start < fragmentCount; start += maxSegmentCount) {
             int end = Math.min(fragmentCount, start + maxSegmentCount);
-            ByteBuf packet = socket.allocateBuffer((end - start) * datagramLength);
+            ByteBuf packet = socket.addPacket((end - start) * datagramLength, datagramLength, address);
             for (int index = start; index < end; index++) {
                 Bytes fragment = coded != null
                         ? coded.get(index)
@@ -129,7 +135,6 @@ public final class DatagramTransport {
                 header.writeTo(packet, index);
                 packet.writeBytes(fragment.array(), fragment.offset(), fragmentLength);
             }
-            socket.write(packet, datagramLength, address);
         }
         getCounters().add(Counter.DATAGRAM_SENT_BYTES, (long) fragmentCount * datagramLength);
         getCounters().add(Counter.PARITY_SENT_BYTES, (long) parityCount * datagramLength);

@@ -1,48 +1,44 @@
 package org.balvane.auditlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollDatagramChannel;
-import io.netty.channel.socket.DatagramPacket;
-import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.channel.unix.SegmentedDatagramPacket;
-import io.netty.util.UncheckedBooleanSupplier;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.LinuxSocket;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A UDP socket that uses segmentation offload (GSO, GRO) and batched system calls where the platform has them. */
-@SuppressWarnings("FutureReturnValueIgnored")
-final class UdpSocket {
+/**
+ * A UDP socket on an epoll event loop, with segmentation offload and batched system calls. Unlike a Netty channel, it
+ * allocates nothing per datagram (journal/event-loop-cost.md).
+ */
+final class UdpSocket implements EpollIoHandle {
     /** The longest UDP payload, which also bounds the sum of the segments of one packet. */
     static final int MAX_PACKET_LENGTH = 65507;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(UdpSocket.class);
-    private static final boolean HAS_OFFLOAD =
-            Epoll.isAvailable() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
+    private static final boolean HAS_OFFLOAD = EpollDatagramChannel.isSegmentedDatagramPacketSupported();
     private static final int MAX_SEGMENT_COUNT = 64;
 
     /** Holds what arrives at peak load during a pause of about 150 ms. */
@@ -52,67 +48,61 @@ final class UdpSocket {
     private static final int MAX_MTU = 32_000;
 
     private static final List<Integer> COMMON_MTUS = List.of(1280, 1400, 1500);
-    /** A burst leaves in parts of this size, so that its buffers are reused while they are in the cache. */
-    private static final int MAX_UNFLUSHED_BYTES = 192 * 1024;
 
-    private static final int READ_SLOT_COUNT = 16;
-    private static final int READ_SLOT_LENGTH = 65536;
+    /** A burst leaves in parts of this size, so that their memory is reused while it is in the cache. */
+    private static final int SEND_VECTOR_BYTES = 192 * 1024;
 
-    private final EventLoop eventLoop;
-    private final Channel channel = Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
+    private static final int SEND_PACKET_COUNT = 160;
+    private static final int MAX_WRITABLE_VECTOR_COUNT = SOCKET_BUFFER_BYTES / SEND_VECTOR_BYTES;
+    private static final int RECEIVE_PACKET_COUNT = 16;
+
+    /** Drains most of the socket buffer in one turn of the event loop, however long the connections make that turn. */
+    private static final int MAX_READ_COUNT = 96;
+
+    private final IoEventLoop eventLoop;
+    private final Consumer<ByteBuf> receiver;
+    private final LinuxSocket socket = LinuxSocket.newSocketDgram(Socket.isIPv6Preferred());
     private final Map<InetAddress, List<Integer>> datagramLengths = new HashMap<>();
-    private int lastDatagramCount;
-    private int unflushedBytes;
+    private final PacketVector input = PacketVector.createForReceiving(RECEIVE_PACKET_COUNT);
+
+    /** Never empty. It has several elements only while the socket's buffer is full. */
+    private final Deque<PacketVector> output = new ArrayDeque<>(List.of(createSendVector()));
+
+    /** Native memory is freed only by a collection, so the vectors of a backlog are kept for the next one. */
+    private final Deque<PacketVector> spareVectors = new ArrayDeque<>();
+
+    private volatile @Nullable IoRegistration registration;
+    private boolean isBufferFull;
 
     /** Creates a socket that lends each datagram to {@code receiver} for the duration of the call. */
     UdpSocket(EventLoop eventLoop, Consumer<ByteBuf> receiver) {
-        this.eventLoop = eventLoop;
-        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                DatagramPacket packet = (DatagramPacket) message;
-                lastDatagramCount++;
-                try {
-                    receiver.accept(packet.content());
-                } finally {
-                    packet.release();
-                }
-            }
-
-            @Override
-            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                LOGGER.debug("A datagram was lost: {}", cause.toString());
-            }
-        });
+        this.eventLoop = (IoEventLoop) eventLoop;
+        this.receiver = receiver;
     }
 
-    /** Returns how many datagrams of {@code datagramLength} bytes one call of {@link #write} may carry. */
+    /** Returns how many datagrams of {@code datagramLength} bytes one packet may carry. */
     static int getMaxSegmentCount(int datagramLength) {
         return HAS_OFFLOAD ? Math.min(MAX_SEGMENT_COUNT, MAX_PACKET_LENGTH / datagramLength) : 1;
     }
 
     void bind(InetSocketAddress address) throws IOException {
-        ChannelConfig config = channel.config();
-        config.setOption(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
-        config.setOption(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES);
-        config.setWriteBufferWaterMark(new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
-        config.setRecvByteBufAllocator(new ReadBufferAllocator());
-        config.setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_SLOT_LENGTH);
+        try {
+            socket.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+            socket.setSendBufferSize(SOCKET_BUFFER_BYTES);
+            socket.bind(address);
+        } catch (IOException e) {
+            socket.close();
+            throw new IOException("cannot listen on UDP " + address + ": " + e.getMessage(), e);
+        }
         if (HAS_OFFLOAD) {
-            config.setOption(EpollChannelOption.UDP_GRO, true);
+            socket.setIntOpt(PacketVector.SOL_UDP, PacketVector.UDP_GRO, 1);
         }
-        eventLoop.register(channel).awaitUninterruptibly();
-        ChannelFuture binding = channel.bind(address).awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            channel.close();
-            throw new IOException(
-                    "cannot listen on UDP " + address + ": " + binding.cause().getMessage(), binding.cause());
-        }
-        int receiveBufferBytes = config.getOption(ChannelOption.SO_RCVBUF);
-        if (receiveBufferBytes < SOCKET_BUFFER_BYTES) {
+        registration = eventLoop.register(this).syncUninterruptibly().getNow();
+        eventLoop.execute(this::updateInterest);
+        if (socket.getReceiveBufferSize() < SOCKET_BUFFER_BYTES) {
             LOGGER.warn(
                     "The UDP receive buffer has {} bytes, so traffic will fall back to TCP under load. Set net.core.rmem_max and net.core.wmem_max to {}",
-                    receiveBufferBytes,
+                    socket.getReceiveBufferSize(),
                     SOCKET_BUFFER_BYTES);
         }
     }
@@ -129,34 +119,85 @@ final class UdpSocket {
         });
     }
 
-    ByteBuf allocateBuffer(int length) {
-        return channel.alloc().directBuffer(length, length);
-    }
-
-    /** Queues {@code packet}, a sequence of datagrams of {@code datagramLength} bytes, at most until {@link #flush}. */
-    void write(ByteBuf packet, int datagramLength, InetSocketAddress address) {
-        unflushedBytes += packet.readableBytes();
-        channel.write(
-                packet.readableBytes() > datagramLength
-                        ? new SegmentedDatagramPacket(packet, datagramLength, address)
-                        : new DatagramPacket(packet, address),
-                channel.voidPromise());
-        if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
+    /**
+     * Queues a sequence of datagrams of {@code datagramLength} bytes, at most until {@link #flush}. The caller appends
+     * their {@code length} bytes to the result.
+     *
+     * @param address from {@link PacketVector#encodeAddress}
+     */
+    ByteBuf addPacket(int length, int datagramLength, byte[] address) {
+        if (!output.getLast().hasRoom(length)) {
             flush();
         }
+        if (!output.getLast().hasRoom(length)) {
+            output.add(spareVectors.isEmpty() ? createSendVector() : spareVectors.pop());
+        }
+        return output.getLast().addPacket(length, datagramLength, address);
     }
 
     void flush() {
-        unflushedBytes = 0;
-        channel.flush();
+        if (!isBufferFull) {
+            sendPackets();
+        }
     }
 
     boolean isWritable() {
-        return channel.isWritable();
+        return output.size() <= MAX_WRITABLE_VECTOR_COUNT;
     }
 
-    void close() {
-        channel.close();
+    @Override
+    public FileDescriptor fd() {
+        return socket;
+    }
+
+    @Override
+    public void handle(IoRegistration source, IoEvent event) {
+        if (((EpollIoEvent) event).ops().contains(EpollIoOps.EPOLLOUT)) {
+            sendPackets();
+        }
+        boolean mayHaveInput = true;
+        for (int count = 0; count < MAX_READ_COUNT && mayHaveInput && socket.isOpen(); count++) {
+            mayHaveInput = input.receivePackets(socket.intValue(), receiver);
+        }
+    }
+
+    @Override
+    public void close() {
+        IoRegistration current = registration;
+        if (current != null) {
+            current.cancel();
+        }
+        try {
+            socket.close();
+        } catch (IOException e) {
+            LOGGER.warn("Cannot close the UDP socket: {}", e.getMessage());
+        }
+    }
+
+    private void sendPackets() {
+        if (!socket.isOpen()) {
+            return;
+        }
+        boolean isSent = output.getFirst().sendPackets(socket.intValue());
+        while (isSent && output.size() > 1) {
+            spareVectors.push(output.removeFirst());
+            isSent = output.getFirst().sendPackets(socket.intValue());
+        }
+        if (isBufferFull == isSent) {
+            isBufferFull = !isSent;
+            updateInterest();
+        }
+    }
+
+    private void updateInterest() {
+        IoRegistration current = registration;
+        if (current != null) {
+            current.submit(isBufferFull ? EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLOUT) : EpollIoOps.EPOLLIN);
+        }
+    }
+
+    private static PacketVector createSendVector() {
+        return new PacketVector(SEND_PACKET_COUNT, SEND_VECTOR_BYTES);
     }
 
     private static int findMtu(InetAddress address) {
@@ -165,46 +206,6 @@ final class UdpSocket {
             return networkInterface == null ? COMMON_MTUS.getLast() : networkInterface.getMTU();
         } catch (SocketException e) {
             return COMMON_MTUS.getLast();
-        }
-    }
-
-    /** Reuses one buffer for every read, and reads again only if the last {@code recvmmsg} call may have filled it. */
-    private final class ReadBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
-        /** Drains most of the socket buffer in one turn of the event loop, however long the connections make that turn. */
-        private static final int MAX_READ_COUNT = 96;
-
-        private final ByteBuf buffer = Unpooled.unreleasableBuffer(
-                Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(READ_SLOT_COUNT * READ_SLOT_LENGTH)));
-
-        @Override
-        @SuppressWarnings("deprecation") // Netty requires Handle as the return type.
-        public Handle newHandle() {
-            return new MaxMessageHandle() {
-                private int readCount;
-
-                @Override
-                public void reset(ChannelConfig config) {
-                    super.reset(config);
-                    readCount = 0;
-                }
-
-                @Override
-                public ByteBuf allocate(ByteBufAllocator allocator) {
-                    readCount++;
-                    lastDatagramCount = 0;
-                    return buffer.clear();
-                }
-
-                @Override
-                public int guess() {
-                    return buffer.capacity();
-                }
-
-                @Override
-                public boolean continueReading(UncheckedBooleanSupplier mayHaveMoreData) {
-                    return readCount < MAX_READ_COUNT && lastDatagramCount >= READ_SLOT_COUNT;
-                }
-            };
         }
     }
 }

@@ -66,7 +66,7 @@ public final class Mesh {
         this.self = node;
         this.settings = settings;
         this.listener = new GuardedListener(listener, endpoint.getCounters());
-        this.datagrams = settings.useDatagrams()
+        this.datagrams = settings.useDatagrams() && DatagramTransport.isSupported()
                 ? new DatagramTransport(endpoint, node.member(), Peer::getMaxMessageRate)
                 : null;
         this.siblings = new Link[endpoint.getConfigurations().getNewest().shardCount()];
