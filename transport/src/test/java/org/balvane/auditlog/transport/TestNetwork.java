@@ -71,19 +71,8 @@ public final class TestNetwork implements AutoCloseable {
     }
 
     public static List<String> findFreeAddresses(int count) {
-        List<ServerSocket> sockets = new ArrayList<>();
-        try {
-            for (int i = 0; i < count; i++) {
-                sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            }
-            for (ServerSocket socket : sockets) {
-                socket.close();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return sockets.stream()
-                .map(socket -> "127.0.0.1:" + socket.getLocalPort())
+        return Stream.generate(() -> "127.0.0.1:" + PortAllocator.allocatePort())
+                .limit(count)
                 .toList();
     }
 

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.LinuxSocket;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -49,11 +50,11 @@ class PacketVectorTest {
         sender = LinuxSocket.newSocketDgram();
         receiver = LinuxSocket.newSocketDgram();
         receiver.setIntOpt(PacketVector.SOL_UDP, PacketVector.UDP_GRO, 1);
-        receiver.bind(new InetSocketAddress("127.0.0.1", 0));
+        receiver.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         byte[] address = PacketVector.encodeAddress(receiver.localAddress());
 
         addPacket("aaabbbcc", 3, address);
-        addPacket("refused", 7, PacketVector.encodeAddress(new InetSocketAddress("127.0.0.1", 0)));
+        addPacket("refused", 7, PacketVector.encodeAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
         addPacket("ddddd", 5, address);
         addPacket("eeff", 2, address);
 
