@@ -59,7 +59,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${test.jvm.options} -Djdk.net.hosts.file=src/test/hosts</argLine>
+          <argLine>${test.jvm.options} -Djdk.net.hosts.file=target/test-classes/hosts -Dsun.net.inetaddr.ttl=0</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli;
 
+import org.balvane.auditlog.transport.HostAddresses;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -74,6 +75,7 @@ public final class Main extends RootCommand {
     private Main() {}
 
     public static void main(String[] arguments) {
+        HostAddresses.shortenDnsCaching();
         boolean isAppend = arguments.length > 0 && arguments[0].equals("append");
         System.exit(isAppend ? Termination.runCommand(() -> runCommand(arguments)) : runCommand(arguments));
     }

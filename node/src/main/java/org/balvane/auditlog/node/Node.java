@@ -36,7 +36,8 @@ final class Node implements AutoCloseable {
     Node(Path settingsFile, NodeDecorator decorator) throws IOException {
         NodeFiles files = new NodeFiles(settingsFile);
         NodeSettings settings = files.getSettings();
-        NodeThreads threads = new NodeThreads(files.getSavedConfigurations().getNewest().getVoterCount());
+        NodeThreads threads =
+                new NodeThreads(files.getSavedConfigurations().getNewest().getVoterCount());
         Endpoint endpoint = new Endpoint(
                 threads.getEventLoop(),
                 files.getSavedConfigurations(),

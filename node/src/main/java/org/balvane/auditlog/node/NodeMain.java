@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.transport.HostAddresses;
 
 /** The entry point of a node process. The cluster launcher uses it in place of the command-line parser. */
 public final class NodeMain {
@@ -12,6 +13,7 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+        HostAddresses.shortenDnsCaching();
         try {
             FormatException.checkRange("argument count", arguments.length, 1, 1);
             run(Path.of(arguments[0]), NodeDecorator.NONE);

@@ -75,5 +75,4 @@ final class CoalescingIoHandler implements IoHandler {
     public void destroy() {
         delegate.destroy();
     }
-
 }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -108,10 +109,15 @@ final class Dial {
     private void reportFailure(List<Throwable> causes) {
         String message = "cannot connect to member " + target.member() + ", shard " + target.shard() + " at " + address
                 + ": " + causes.stream().map(Throwable::getMessage).collect(Collectors.joining("; "));
+        // A process may run behind an address that does not answer, whatever its other addresses say.
+        Throwable cause = causes.stream()
+                .filter(ConnectTimeoutException.class::isInstance)
+                .findFirst()
+                .orElse(causes.getFirst());
         result.completeExceptionally(
                 causes.stream().anyMatch(RejectedConnectionException.class::isInstance)
                         ? new RejectedConnectionException(message)
-                        : new IOException(message, causes.getFirst()));
+                        : new IOException(message, cause));
     }
 
     final class AddressHandshake extends Handshake {

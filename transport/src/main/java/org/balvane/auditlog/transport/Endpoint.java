@@ -102,6 +102,11 @@ public final class Endpoint implements AutoCloseable {
         return loopBudget;
     }
 
+    /** Returns a monotonic time, which the timer scale slows like the ticks. */
+    public long getTimeMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) / timerScale;
+    }
+
     public Counters getCounters() {
         return counters;
     }

@@ -6,8 +6,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -17,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /** Resolves the {@code host:port} of a node, whose host may have several IP addresses. */
 public final class HostAddresses {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostAddresses.class);
+
+    /** By {@code host:port}, all of which come from configurations. */
+    private static final Map<String, HostResolver> RESOLVERS = new ConcurrentHashMap<>();
 
     private HostAddresses() {}
 
@@ -29,22 +35,27 @@ public final class HostAddresses {
                 .toList();
     }
 
-    /** Like {@link #resolveAll}, without blocking the caller. */
+    /** Like {@link #resolveAll}, without blocking the caller, and with the last known addresses while DNS is down. */
     public static CompletableFuture<List<InetSocketAddress>> resolveAllAsync(String address) {
-        CompletableFuture<List<InetSocketAddress>> result = new CompletableFuture<>();
-        Runnable task = () -> {
-            try {
-                result.complete(resolveAll(address));
-            } catch (UnknownHostException e) {
-                result.completeExceptionally(e);
-            }
-        };
-        if (isIpAddress(getHost(address))) {
-            task.run();
-        } else {
-            Thread.startVirtualThread(task);
+        if (!isIpAddress(getHost(address))) {
+            return RESOLVERS
+                    .computeIfAbsent(address, _ -> new HostResolver(() -> resolveAll(address)))
+                    .resolveAddresses();
         }
-        return result;
+        try {
+            return CompletableFuture.completedFuture(resolveAll(address));
+        } catch (UnknownHostException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /**
+     * Makes the whole JVM cache a DNS answer or failure for a second, instead of 30 or 10, which would delay the
+     * reconnection to a node that has moved. It takes effect only before the JVM's first lookup.
+     */
+    public static void shortenDnsCaching() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
     }
 
     /** Returns the one of a peer's {@code addresses} that has the IP address {@code connectedAddress} or, behind NAT, the first. */

@@ -20,7 +20,8 @@ class CoalescingIoHandlerTest {
         EventLoopGroup loop = createLoop(TimeUnit.HOURS.toNanos(1));
         try {
             for (int index = 0; index < 1000; index++) {
-                assertThat(loop.submit(pollCount::get).get(30, TimeUnit.SECONDS)).isOne();
+                assertThat(loop.submit(pollCount::get).get(30, TimeUnit.SECONDS))
+                        .isOne();
             }
             assertThat(loop.schedule(pollCount::get, 20, TimeUnit.MILLISECONDS).get(30, TimeUnit.SECONDS))
                     .isOne();

@@ -25,13 +25,6 @@ public final class DatagramSession {
     /** Only a single message makes a batch longer, since the longest batches have room for less parity. */
     private static final int MAX_COMBINED_LENGTH = 256 * 1024 - BATCH_OVERHEAD;
 
-    // Feedback travels with other traffic, and alone once this much is unacknowledged.
-    public static final int FEEDBACK_BATCH_COUNT = 16;
-    public static final int FEEDBACK_BYTES = 128 * 1024;
-
-    /** Feedback waits this many full ticks for other traffic to carry it, which is the block interval of an idle shard. */
-    public static final int FEEDBACK_TICKS = 2;
-
     // Within the limit of RFC 8446, section 5.5, on the use of one AES-GCM key.
     private static final long MAX_KEY_BYTES = 1L << 38;
     private static final int MAX_KEY_BATCH_COUNT = 1 << 24;
@@ -40,7 +33,6 @@ public final class DatagramSession {
     private final PeerLimits limits;
     private final Counters counters;
     private final SessionListener listener;
-    private final byte[] address;
     private final MtuSearch mtu;
     private final long localToken;
     private final long remoteToken;
@@ -48,8 +40,10 @@ public final class DatagramSession {
     private final BatchCipher receiveCipher;
     private final PathMonitor path;
     private final Reassembler reassembler;
+    private final FeedbackTimer feedbackTimer;
 
     private final List<DatagramMessage> pendingMessages = new ArrayList<>();
+    private byte[] address;
     private int pendingLength;
     private int sentBatchCount;
     private int sentFragmentCount;
@@ -57,9 +51,6 @@ public final class DatagramSession {
 
     private Feedback received = Feedback.NONE;
     private int receivedFragmentCount;
-    private int unreportedBatchCount;
-    private int unreportedBytes;
-    private int unreportedTicks;
     private boolean isFeedbackDue;
     private int tickMessageCount;
     private long tickBytes;
@@ -81,13 +72,18 @@ public final class DatagramSession {
         this.remoteToken = remoteKey.token();
         this.sendCipher = new BatchCipher(localKey);
         this.receiveCipher = new BatchCipher(remoteKey);
-        this.path = new PathMonitor(this::retransmitMessage, counters);
+        this.path = new PathMonitor(this::retransmitMessage, counters, transport.getClock());
+        this.feedbackTimer = new FeedbackTimer(transport.getClock());
         this.reassembler = new Reassembler(counters);
     }
 
     /** Returns whether a message of {@code length} must not join a batch whose messages have {@code pendingLength}. */
     public static boolean needsNewBatch(int pendingLength, int length) {
         return pendingLength > 0 && pendingLength + length > MAX_COMBINED_LENGTH;
+    }
+
+    public void setAddress(InetSocketAddress newAddress) {
+        address = PacketVector.encodeAddress(newAddress);
     }
 
     /** Returns whether probes have confirmed the path and its circuit breaker has not tripped. */
@@ -104,7 +100,7 @@ public final class DatagramSession {
     public boolean trySend(DatagramMessage message) {
         int length = message.getEncodedLength();
         if (length > MAX_CONTENT_LENGTH
-                || !path.hasCapacity((long) pendingLength + length, path.getWindowBytes(limits, message.protection()))
+                || !path.admitBytes((long) pendingLength + length, path.getWindowBytes(limits, message.protection()))
                 || !transport.isWritable()) {
             counters.add(Counter.FALLBACK_MESSAGES, 1);
             return false;
@@ -153,7 +149,7 @@ public final class DatagramSession {
         tickBytes = 0;
         boolean isProbeDue = path.advanceTick();
         mtu.advanceTick(path.isOpen(), isProbeDue).forEach(this::sendProbe);
-        if (unreportedBatchCount > 0 && ++unreportedTicks > FEEDBACK_TICKS) {
+        if (feedbackTimer.advanceTick()) {
             scheduleFeedback();
         }
     }
@@ -199,11 +195,8 @@ public final class DatagramSession {
         received = received.withBatch(batchNumber, receivedFragmentCount);
         ByteBuffer input = batch.asByteBuffer();
         path.readFeedback(Feedback.readFrom(input), mtu::recordOutcome);
-        if (input.hasRemaining()) {
-            unreportedBytes += batch.length();
-            if (++unreportedBatchCount >= FEEDBACK_BATCH_COUNT || unreportedBytes >= FEEDBACK_BYTES) {
-                scheduleFeedback();
-            }
+        if (input.hasRemaining() && feedbackTimer.recordBatch(batch.length())) {
+            scheduleFeedback();
         }
         for (int count = 0; input.remaining() >= DatagramMessage.HEADER_LENGTH; count++) {
             FormatException.checkRange("message count", count + 1L, 1, MAX_MESSAGE_COUNT);
@@ -236,9 +229,7 @@ public final class DatagramSession {
     private void sendBatch(List<DatagramMessage> messages, int dataCount, int parityCount, int maxDatagramLength) {
         ByteBuffer output = ByteBuffer.wrap(transport.getScratch());
         received.writeTo(output);
-        unreportedBatchCount = 0;
-        unreportedBytes = 0;
-        unreportedTicks = 0;
+        feedbackTimer.recordFeedbackSent();
         isFeedbackDue = false;
         for (DatagramMessage message : messages) {
             Bytes body = message.body();

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.coding.ReedSolomon;
@@ -84,6 +85,10 @@ public final class DatagramTransport {
 
     Counters getCounters() {
         return endpoint.getCounters();
+    }
+
+    LongSupplier getClock() {
+        return endpoint::getTimeMillis;
     }
 
     PeerLimits getLimits() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.balvane.auditlog.transport.Counters;
 import org.balvane.auditlog.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,12 @@ public final class PathMonitor {
     private static final int MAX_UNACKNOWLEDGED_COUNT = 2048;
     private static final int MAX_PROBE_COUNT = 16;
 
+    /** Feedback is overdue this long after a round trip, which leaves TCP time to deliver before a leader is suspected. */
+    private static final int OVERDUE_MILLIS = 250;
+
+    /** A pause in sending counts as at most this, since a peer may hold back its feedback on the last batch before one. */
+    private static final int MAX_COUNTED_PAUSE_MILLIS = FeedbackTimer.MAX_DELAY_MILLIS;
+
     /**
      * A batch that the peer must acknowledge.
      *
@@ -37,6 +44,7 @@ public final class PathMonitor {
     private final LossEstimator lossEstimator = new LossEstimator();
     private final Consumer<DatagramMessage> retransmitter;
     private final Counters counters;
+    private final LongSupplier millisClock;
     private long unacknowledgedBytes;
     private long reportedPacketCount;
     private long lostPacketCount;
@@ -51,13 +59,24 @@ public final class PathMonitor {
     /** The whole ticks that the last measured round trip took at least, and at least 1. */
     private int roundTripTicks = 1;
 
+    /** The oldest unresolved probe. Only a probe gets feedback at once, so it measures the round trip. */
+    private int timedProbeNumber;
+
+    private long timedProbeMillis;
+    private long probeRoundTripMillis;
+
+    /** How long the sender has had messages for this path since the last acknowledgement. */
+    private long unansweredMillis;
+
+    private long lastActivityMillis;
     private boolean isOpen;
     private int ticksWithoutProgress;
     private int ticksInState;
     private int nextProbeTick;
     private int holdTicks = MIN_HOLD_TICKS;
 
-    public PathMonitor(Consumer<DatagramMessage> retransmitter, Counters counters) {
+    public PathMonitor(Consumer<DatagramMessage> retransmitter, Counters counters, LongSupplier millisClock) {
+        this.millisClock = millisClock;
         this.retransmitter = retransmitter;
         this.counters = counters;
     }
@@ -66,8 +85,15 @@ public final class PathMonitor {
         return isOpen;
     }
 
-    public boolean hasCapacity(long byteCount, long windowBytes) {
+    /** Notes that the sender has {@code byteCount} bytes for this path, and returns whether they may use it. */
+    public boolean admitBytes(long byteCount, long windowBytes) {
+        long nowMillis = millisClock.getAsLong();
+        if (!unacknowledged.isEmpty()) {
+            unansweredMillis += Math.min(nowMillis - lastActivityMillis, MAX_COUNTED_PAUSE_MILLIS);
+        }
+        lastActivityMillis = nowMillis;
         return isOpen()
+                && !isFeedbackOverdue()
                 && unacknowledgedBytes + byteCount <= windowBytes
                 && unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT;
     }
@@ -87,6 +113,10 @@ public final class PathMonitor {
     public void recordBatch(SentBatch batch) {
         unacknowledged.add(batch);
         unacknowledgedBytes += batch.length();
+        if (timedProbeNumber == 0 && batch.probeLength() > 0) {
+            timedProbeNumber = batch.number();
+            timedProbeMillis = millisClock.getAsLong();
+        }
         if (timedBatch == null && isOpen) {
             timedBatch = batch;
             timedTickCount = 0;
@@ -122,6 +152,16 @@ public final class PathMonitor {
             return;
         }
         ticksWithoutProgress = 0;
+        unansweredMillis = 0;
+        lastActivityMillis = millisClock.getAsLong();
+        if (timedProbeNumber != 0 && timedProbeNumber <= feedback.newestBatch()) {
+            if (feedback.contains(timedProbeNumber)) {
+                // A peer that was paused answers late once, whereas a longer route keeps causing probes.
+                probeRoundTripMillis = Math.min(
+                        lastActivityMillis - timedProbeMillis, probeRoundTripMillis + MAX_COUNTED_PAUSE_MILLIS);
+            }
+            timedProbeNumber = 0;
+        }
         if (newest.number() == feedback.newestBatch()) {
             // What was lost while the path was closed says nothing about it now.
             if (newest.probeLength() == 0) {
@@ -164,7 +204,7 @@ public final class PathMonitor {
             tripBreaker(0);
         }
         // The last batch before a pause in the traffic may be lost, and only a later batch reveals that.
-        return ticksWithoutProgress > PROBE_TICKS;
+        return ticksWithoutProgress > PROBE_TICKS || (isOpen && isFeedbackOverdue());
     }
 
     /** Closes the path and retransmits its unacknowledged reliable messages. */
@@ -185,6 +225,10 @@ public final class PathMonitor {
 
     public long getLostPacketCount() {
         return lostPacketCount;
+    }
+
+    private boolean isFeedbackOverdue() {
+        return unansweredMillis > probeRoundTripMillis + OVERDUE_MILLIS;
     }
 
     private void tripBreaker(int probeDelayTicks) {

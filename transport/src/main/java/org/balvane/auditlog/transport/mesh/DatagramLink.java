@@ -1,6 +1,7 @@
 package org.balvane.auditlog.transport.mesh;
 
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.Endpoint;
@@ -27,6 +28,8 @@ final class DatagramLink {
 
     static final int MAX_KEY_FRAME_BYTES = 1024;
 
+    private static final int LOOKUP_TICKS = 3000 / Endpoint.TICK_MILLIS;
+
     private final Endpoint endpoint;
     private final DatagramTransport transport;
     private final Identity.Node target;
@@ -35,12 +38,18 @@ final class DatagramLink {
     /** The key that was sent and awaits the peer's. */
     private @Nullable SessionKey unansweredKey;
 
-    /** Counts the key exchanges, so that one that is overtaken during its DNS lookup is abandoned. */
-    private int exchangeCount;
+    /** The keys of the session, which opens once the peer's address is known. */
+    private @Nullable Keys keys;
 
     private int receivedKeyCount;
-    private @Nullable String sessionAddress;
     private @Nullable DatagramSession session;
+
+    /** The {@code host:port} of the last lookup. */
+    private @Nullable String configuredAddress;
+
+    private int ticksSinceLookup;
+
+    private record Keys(SessionKey local, SessionKey remote) {}
 
     DatagramLink(Endpoint endpoint, DatagramTransport transport, Identity.Node target, SessionListener listener) {
         this.endpoint = endpoint;
@@ -67,10 +76,12 @@ final class DatagramLink {
         sendKey(control);
     }
 
-    /** Starts a key exchange if a configuration has moved the peer since the last one. */
+    /** Runs once per tick. Looks the peer up again if a configuration has moved it, or if its name may have moved. */
     void followAddress(Connection control) {
-        if (sessionAddress != null && !sessionAddress.equals(endpoint.getAddress(target))) {
-            sendKey(control);
+        if (keys != null
+                && (!endpoint.getAddress(target).equals(configuredAddress)
+                        || (!isOpen() && ++ticksSinceLookup >= LOOKUP_TICKS))) {
+            lookUpAddress(control, keys);
         }
     }
 
@@ -87,31 +98,47 @@ final class DatagramLink {
         return key;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // If the lookup fails, the peer is reached over TCP.
     void readKey(Connection control, SessionKey remoteKey) {
         FormatException.checkRange("key count of the connection", ++receivedKeyCount, 1, MAX_KEY_COUNT);
         SessionKey localKey = unansweredKey != null ? unansweredKey : sendKey(control);
         unansweredKey = null;
-        int exchange = exchangeCount;
+        keys = new Keys(localKey, remoteKey);
+        lookUpAddress(control, keys);
+    }
+
+    void closeSession() {
+        keys = null;
+        session = null;
+        transport.closeSession(target.member());
+    }
+
+    @SuppressWarnings(
+            "FutureReturnValueIgnored") // If the lookup fails, the peer is reached over TCP until the next one.
+    private void lookUpAddress(Connection control, Keys sessionKeys) {
+        String name = endpoint.getAddress(target);
+        configuredAddress = name;
+        ticksSinceLookup = 0;
         InetAddress localAddress = control.getLocalAddress().getAddress();
         InetAddress remoteAddress = control.getRemoteAddress().getAddress();
-        sessionAddress = endpoint.getAddress(target);
-        HostAddresses.resolveAllAsync(sessionAddress)
+        HostAddresses.resolveAllAsync(name)
                 .thenApply(addresses -> HostAddresses.selectConnected(addresses, remoteAddress))
                 .thenAcceptAsync(
                         address -> {
-                            if (exchange == exchangeCount) {
-                                session = transport.openSession(
-                                        target.member(), address, localAddress, localKey, remoteKey, listener);
+                            // A key exchange or a move may have overtaken the lookup.
+                            if (sessionKeys.equals(keys) && name.equals(configuredAddress)) {
+                                useAddress(address, localAddress, sessionKeys);
                             }
                         },
                         endpoint.getEventLoop());
     }
 
-    void closeSession() {
-        exchangeCount++;
-        sessionAddress = null;
-        session = null;
-        transport.closeSession(target.member());
+    /** A second session under the same keys would repeat their nonces. */
+    private void useAddress(InetSocketAddress address, InetAddress localAddress, Keys sessionKeys) {
+        if (session == null) {
+            session = transport.openSession(
+                    target.member(), address, localAddress, sessionKeys.local(), sessionKeys.remote(), listener);
+        } else {
+            session.setAddress(address);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.mesh;
 
+import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
@@ -174,11 +175,15 @@ final class Peer implements ConnectionHandler, SessionListener {
 
     private void finishProbe(int attemptCount, @Nullable Throwable failure) {
         isProbing = false;
-        if (failure == null || !(failure.getCause() instanceof ConnectException)) {
+        if (failure == null || !isRefusal(failure.getCause())) {
             probeProcess(attemptCount - 1);
         } else if (control.getConnection() == null && !endpoint.isClosed()) {
             listener.onPeerDisconnected(member);
         }
+    }
+
+    private static boolean isRefusal(@Nullable Throwable cause) {
+        return cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
     }
 
     private void deliverDatagramMessage(int channel, Bytes body) {

@@ -76,7 +76,8 @@ class PacketVectorTest {
                 .putShort(AF_UNIX)
                 .put(name.getBytes(StandardCharsets.US_ASCII))
                 .array();
-        List<String> expected = IntStream.range(0, 1000).mapToObj(Integer::toString).toList();
+        List<String> expected =
+                IntStream.range(0, 1000).mapToObj(Integer::toString).toList();
         expected.forEach(text -> addPacket(text, text.length(), address));
 
         assertThat(output.sendPackets(sender.intValue())).isFalse();
@@ -98,7 +99,8 @@ class PacketVectorTest {
             while (mayHaveInput) {
                 mayHaveInput = input.receivePackets(
                         receiver.intValue(),
-                        datagram -> received.add(Bytes.wrap(ByteBufUtil.getBytes(datagram)).toUtf8()));
+                        datagram -> received.add(
+                                Bytes.wrap(ByteBufUtil.getBytes(datagram)).toUtf8()));
             }
             return received.size() >= datagramCount;
         });

@@ -3,15 +3,21 @@ package org.balvane.auditlog.transport.mesh;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.junit.jupiter.api.Test;
 
-/** The names are those of src/test/hosts. */
+/** The names are those of src/test/resources/hosts. */
 class HostNameTest {
     private static final MeshSettings DEFAULTS = new MeshSettings(null, true);
 
@@ -38,6 +44,23 @@ class HostNameTest {
     }
 
     @Test
+    void sendsDatagramsToTheNewAddressOnceTheNameFollowsAMovedPeer() throws Exception {
+        mapName("moving.test", "127.0.0.6");
+        try (TestNetwork network = createNetwork("moving.test", "127.0.0.1", "127.0.0.1", "127.0.0.1")) {
+            TestNode observer = new TestNode(network, 1, 0, DEFAULTS);
+            new TestNode(network, 0, 0, new MeshSettings("127.0.0.7:" + ports.getFirst(), true));
+            TestNetwork.waitUntil(
+                    "the observer probes the old address", () -> observer.getCount(Counter.DATAGRAM_SENT_BYTES) > 0);
+
+            mapName("moving.test", "127.0.0.7");
+
+            TestNetwork.waitUntil(
+                    "the datagram path is open",
+                    () -> !network.callOnLoop(observer.mesh::getDatagramPeers).isEmpty());
+        }
+    }
+
+    @Test
     void listensOnEveryInterfaceIfOnlyItsOwnNameIsLoopback() throws Exception {
         try (TestNetwork network = createNetwork("debian.test", "remote.test", "remote.test", "remote.test")) {
             new TestNode(network, 0, 0, DEFAULTS);
@@ -56,6 +79,15 @@ class HostNameTest {
             assertThatThrownBy(() -> new Socket(InetAddress.getLoopbackAddress(), ports.getFirst()).close())
                     .isInstanceOf(ConnectException.class);
         }
+    }
+
+    private static void mapName(String name, String ipAddress) throws IOException {
+        Path hostsFile = Path.of(System.getProperty("jdk.net.hosts.file"));
+        List<String> lines = new ArrayList<>(Files.readAllLines(hostsFile));
+        lines.removeIf(line -> line.endsWith(" " + name));
+        lines.add(ipAddress + " " + name);
+        Files.move(
+                Files.write(hostsFile.resolveSibling("hosts.new"), lines), hostsFile, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private TestNetwork createNetwork(String... hosts) {

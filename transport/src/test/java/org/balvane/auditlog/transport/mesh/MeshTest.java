@@ -6,10 +6,14 @@ import static org.balvane.auditlog.transport.TestNetwork.createRandomBytes;
 import static org.balvane.auditlog.transport.TestNetwork.takeNext;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Member;
@@ -17,6 +21,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.Purpose;
+import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.mesh.TestNode.Received;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
@@ -24,6 +29,8 @@ import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -178,6 +185,28 @@ class MeshTest {
             assertThat(acceptor.disconnectedPeers).isEmpty();
             dialer.endpoint.close();
             assertThat(takeNext(acceptor.disconnectedPeers)).isZero();
+        }
+    }
+
+    /** Linux drops the connection requests for a socket whose backlog is full. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void reportsNoDisconnectionIfDialsTimeOut() throws Exception {
+        TestNode acceptor = startNode(1);
+        InetSocketAddress address = Sockets.resolveAddress(acceptor.endpoint.getAddress(new Identity.Node(0, 0)));
+        try (ServerSocket _ = new ServerSocket(address.getPort(), 1, address.getAddress());
+                Socket _ = new Socket(address.getAddress(), address.getPort());
+                Socket _ = new Socket(address.getAddress(), address.getPort())) {
+            TestNode dialer = new TestNode(
+                    network,
+                    0,
+                    0,
+                    new MeshSettings(TestNetwork.findFreeAddresses(1).getFirst(), false));
+            assertThat(takeNext(acceptor.connectedPeers)).isZero();
+
+            dialer.endpoint.close();
+
+            assertThat(acceptor.disconnectedPeers.poll(3, TimeUnit.SECONDS)).isNull();
         }
     }
 

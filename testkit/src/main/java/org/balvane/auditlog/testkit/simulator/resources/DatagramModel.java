@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator.resources;
 
+import org.balvane.auditlog.transport.datagram.FeedbackTimer;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.Message;
@@ -28,6 +29,7 @@ public final class DatagramModel {
     private final Route route;
     private final PeerLimits limits;
     private final PathMonitor path;
+    private final FeedbackTimer feedbackTimer;
     private List<PendingMessage> pendingMessages = new ArrayList<>();
     private int pendingLength;
     private boolean isFlushScheduled;
@@ -35,14 +37,12 @@ public final class DatagramModel {
     private int sentFragmentCount;
     private Feedback received = Feedback.NONE;
     private int receivedFragmentCount;
-    private int unreportedBatchCount;
-    private int unreportedBytes;
-    private int unreportedTicks;
 
     DatagramModel(Route route) {
         this.route = route;
         limits = PeerLimits.compute(route.model.memberCount - 1, 0);
-        path = new PathMonitor(this::retransmitMessage, route.model.getCounters());
+        feedbackTimer = new FeedbackTimer(route.model.loop::getTimeMillis);
+        path = new PathMonitor(this::retransmitMessage, route.model.getCounters(), route.model.loop::getTimeMillis);
     }
 
     /** Returns the data fragments of a batch whose messages have {@code contentBytes} in total. */
@@ -56,7 +56,7 @@ public final class DatagramModel {
         DatagramMessage datagram = new DatagramMessage(0, message.body(), protection);
         int length = datagram.getEncodedLength();
         if (length > DatagramSession.MAX_CONTENT_LENGTH
-                || !path.hasCapacity((long) pendingLength + length, path.getWindowBytes(limits, protection))) {
+                || !path.admitBytes((long) pendingLength + length, path.getWindowBytes(limits, protection))) {
             route.model.getCounters().add(Counter.FALLBACK_MESSAGES, 1);
             return false;
         }
@@ -76,7 +76,7 @@ public final class DatagramModel {
             transmitBatch(new Batch(++sentBatchCount, 1, received, List.of(), true), copies);
             path.recordBatch(new PathMonitor.SentBatch(sentBatchCount, 0, sentFragmentCount, PROBE_LENGTH, List.of()));
         }
-        if (unreportedBatchCount > 0 && ++unreportedTicks > DatagramSession.FEEDBACK_TICKS) {
+        if (feedbackTimer.advanceTick()) {
             scheduleFlush();
         }
     }
@@ -137,9 +137,7 @@ public final class DatagramModel {
 
     private void transmitBatch(Batch batch, PacketTrain train) {
         sentFragmentCount += train.packetCount();
-        unreportedBatchCount = 0;
-        unreportedBytes = 0;
-        unreportedTicks = 0;
+        feedbackTimer.recordFeedbackSent();
         route.sender.processor.chargeEventLoop(ProcessorCosts.getSendMillis(train));
         DatagramModel remote = route.recipient.getPeer(route.sender).datagrams();
         route.transmit(
@@ -160,12 +158,11 @@ public final class DatagramModel {
         }
         received = received.withBatch(batch.number(), countAtCompletion);
         path.readFeedback(batch.feedback());
-        unreportedBatchCount += batch.messages().isEmpty() ? 0 : 1;
-        batch.messages()
-                .forEach(message -> unreportedBytes += message.datagram().getEncodedLength());
-        if (batch.isProbe()
-                || unreportedBatchCount >= DatagramSession.FEEDBACK_BATCH_COUNT
-                || unreportedBytes >= DatagramSession.FEEDBACK_BYTES) {
+        int length = 0;
+        for (PendingMessage message : batch.messages()) {
+            length += message.datagram().getEncodedLength();
+        }
+        if (batch.isProbe() || (length > 0 && feedbackTimer.recordBatch(length))) {
             scheduleFlush();
         }
         return true;
