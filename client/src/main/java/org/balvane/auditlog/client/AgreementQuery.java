@@ -33,6 +33,7 @@ final class AgreementQuery<T> {
     private final Consumer<Throwable> onProblem;
     private final BooleanSupplier isStillNeeded;
     private final List<Integer> askedMembers = new ArrayList<>();
+    private final long startMillis = Futures.getTimeMillis();
     private MemberSet rejectingMembers = MemberSet.EMPTY;
     private @Nullable Throwable lastProblem;
 
@@ -64,7 +65,7 @@ final class AgreementQuery<T> {
     private void run() {
         shard.handle(result, _ -> closeConnections(), _ -> closeConnections());
         shard.schedule(shard.getTimeoutMillis(), this::expire);
-        widenPeriodically(getRequiredCount());
+        shard.scheduleDials(() -> widenPeriodically(getRequiredCount()));
     }
 
     private void expire() {
@@ -165,7 +166,10 @@ final class AgreementQuery<T> {
             addCandidate();
         }
         shard.schedule(
-                error instanceof RefusedException ? RETRY_DELAY_MILLIS : 4 * RETRY_DELAY_MILLIS, () -> askNode(member));
+                Backoff.drawDelayMillis(
+                        error instanceof RefusedException ? RETRY_DELAY_MILLIS : 4 * RETRY_DELAY_MILLIS,
+                        Futures.getTimeMillis() - startMillis),
+                () -> shard.scheduleDials(() -> askNode(member)));
     }
 
     private void closeConnections() {

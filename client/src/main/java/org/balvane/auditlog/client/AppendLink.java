@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps one producer connected: to the home node while it works, otherwise to another. Confined to the shard's event loop. */
 final class AppendLink {
     private static final Logger LOG = LoggerFactory.getLogger(AppendLink.class);
-    private static final long MAX_RECONNECT_DELAY_MILLIS = 250;
+    private static final long MIN_RECONNECT_DELAY_MILLIS = 50;
 
     /**
      * After this many failures in a row the shard is probably unavailable, so a node gets bundles only once it says that
@@ -29,6 +29,7 @@ final class AppendLink {
     private @Nullable NodeConnection connection;
     private long connectedMillis;
     private long progressMillis;
+    private long firstFailureMillis;
     private boolean connecting;
     private boolean probingHome;
     private boolean closed;
@@ -110,7 +111,9 @@ final class AppendLink {
             return;
         }
         connecting = true;
-        long delayMillis = Math.clamp((consecutiveFailureCount - 1) * 50L, 0, MAX_RECONNECT_DELAY_MILLIS);
+        long delayMillis = consecutiveFailureCount < PROBING_FAILURE_COUNT
+                ? 0
+                : Backoff.drawDelayMillis(MIN_RECONNECT_DELAY_MILLIS, Futures.getTimeMillis() - firstFailureMillis);
         shard.schedule(
                 delayMillis,
                 () -> shard.handle(
@@ -121,8 +124,7 @@ final class AppendLink {
                         },
                         error -> {
                             connecting = false;
-                            consecutiveFailureCount++;
-                            recordProblem(error);
+                            recordFailure(error);
                         }));
     }
 
@@ -166,8 +168,7 @@ final class AppendLink {
         }
         LOG.debug("leaving member {} in shard {}: {}", connection.getMember(), shard.getShard(), problem.getMessage());
         selector.recordFailure(connection.getMember(), failure);
-        consecutiveFailureCount++;
-        recordProblem(problem);
+        recordFailure(problem);
         disconnect();
     }
 
@@ -203,11 +204,19 @@ final class AppendLink {
 
     private CompletableFuture<NodeConnection> connectToCandidate() {
         NodeConnection ready = selector.isAvoided(selector.getHome()) || probingHome ? standby.takeConnection() : null;
-        CompletableFuture<NodeConnection> candidate =
-                ready == null ? selector.connect() : CompletableFuture.completedFuture(ready);
-        return consecutiveFailureCount < PROBING_FAILURE_COUNT
-                ? candidate
-                : candidate.thenCompose(opened -> AvailabilityProbe.start(shard, opened));
+        if (consecutiveFailureCount < PROBING_FAILURE_COUNT) {
+            return ready == null ? selector.connect() : CompletableFuture.completedFuture(ready);
+        }
+        return ready == null
+                ? selector.connectToOne().thenCompose(opened -> AvailabilityProbe.start(shard, opened))
+                : AvailabilityProbe.start(shard, ready);
+    }
+
+    private void recordFailure(Throwable problem) {
+        if (consecutiveFailureCount++ == 0) {
+            firstFailureMillis = Futures.getTimeMillis();
+        }
+        recordProblem(problem);
     }
 
     private void adopt(NodeConnection opened) {

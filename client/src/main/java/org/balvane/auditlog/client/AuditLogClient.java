@@ -88,7 +88,14 @@ public final class AuditLogClient implements AutoCloseable {
                 endpointsByLoop.put(loop, endpoint);
                 endpoints.add(endpoint);
             }
-            shards.add(new ShardContext(shard, config.getHomeMember(), options, verified, endpoint, reloader));
+            shards.add(new ShardContext(
+                    shard,
+                    config.getHomeMember(),
+                    options,
+                    verified,
+                    endpoint,
+                    reloader,
+                    runtime.getDialLimiter(loop)));
         }
     }
 

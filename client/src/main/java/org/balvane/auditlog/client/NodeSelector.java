@@ -97,7 +97,12 @@ final class NodeSelector {
 
     /** Connects to the best candidate. Attempts overlap, so an unreachable node costs a fraction of its timeout. */
     CompletableFuture<NodeConnection> connect() {
-        return startRace(listCandidates());
+        return startRace(listCandidates(), PARALLEL_ATTEMPT_COUNT);
+    }
+
+    /** Like {@link #connect}, with one handshake instead of several if the first node responds. */
+    CompletableFuture<NodeConnection> connectToOne() {
+        return startRace(listCandidates(), 1);
     }
 
     CompletableFuture<NodeConnection> connectToOther(int excludedMember) {
@@ -106,9 +111,11 @@ final class NodeSelector {
 
     /** {@code excluded} must leave a member. */
     CompletableFuture<NodeConnection> connectToOther(MemberSet excluded) {
-        return startRace(listCandidates().stream()
-                .filter(member -> !excluded.contains(member))
-                .toList());
+        return startRace(
+                listCandidates().stream()
+                        .filter(member -> !excluded.contains(member))
+                        .toList(),
+                PARALLEL_ATTEMPT_COUNT);
     }
 
     /** Makes one attempt to connect to {@code member}, and avoids it after a failure. */
@@ -120,9 +127,9 @@ final class NodeSelector {
         });
     }
 
-    private CompletableFuture<NodeConnection> startRace(List<Integer> candidates) {
-        Race race = new Race(candidates);
-        shard.getLoop().execute(race::startAttempt);
+    private CompletableFuture<NodeConnection> startRace(List<Integer> candidates, int parallelCount) {
+        Race race = new Race(candidates, parallelCount);
+        shard.getLoop().execute(() -> shard.scheduleDials(race::startAttempt));
         return race.winner;
     }
 
@@ -130,10 +137,12 @@ final class NodeSelector {
     private final class Race {
         private final CompletableFuture<NodeConnection> winner = new CompletableFuture<>();
         private final List<Integer> candidates;
+        private final int parallelCount;
         private int startedCount;
         private int failedCount;
 
-        Race(List<Integer> candidates) {
+        Race(List<Integer> candidates, int parallelCount) {
+            this.parallelCount = parallelCount;
             this.candidates = candidates;
         }
 
@@ -162,7 +171,7 @@ final class NodeSelector {
                         startAttempt();
                     });
             if (member != home
-                    && startedCount - failedCount < PARALLEL_ATTEMPT_COUNT
+                    && startedCount - failedCount < parallelCount
                     && startedCount < candidates.size()
                     && !isAvoided(candidates.get(startedCount))) {
                 startAttempt();

@@ -14,6 +14,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
@@ -30,6 +31,7 @@ final class ShardContext {
     private final VerifiedState verified;
     private final Endpoint endpoint;
     private final ConfigurationReloader reloader;
+    private final DialLimiter dialLimiter;
     private final NodeSelector selector;
     private final HeaderChain headerChain = new HeaderChain(this);
     private final LongAdder hedgeCount = new LongAdder();
@@ -47,7 +49,9 @@ final class ShardContext {
             ClientOptions options,
             VerifiedState verified,
             Endpoint endpoint,
-            ConfigurationReloader reloader) {
+            ConfigurationReloader reloader,
+            DialLimiter dialLimiter) {
+        this.dialLimiter = dialLimiter;
         this.reloader = reloader;
         this.shard = shard;
         this.options = options;
@@ -132,13 +136,19 @@ final class ShardContext {
             return CompletableFuture.failedFuture(new IOException("the client is closed"));
         }
         NodeConnection connection = new NodeConnection(this, member);
-        return endpoint.connect(member, shard, connection)
-                .whenComplete((_, error) -> {
+        CompletableFuture<Connection> dial = endpoint.connect(member, shard, connection);
+        runNowOrOnLoop(() -> dialLimiter.countDial(dial));
+        return dial.whenComplete((_, error) -> {
                     if (error != null && !endpoint.isClosed()) {
                         reloader.reloadConfigurations();
                     }
                 })
                 .thenApplyAsync(connection::open, this::runNowOrOnLoop);
+    }
+
+    /** Runs {@code task}, which starts to dial, on the event loop once that has few handshakes in progress. */
+    void scheduleDials(Runnable task) {
+        runNowOrOnLoop(() -> dialLimiter.runWhenBelowLimit(() -> runLogged(task)));
     }
 
     /** Sends one request on a connection of its own. */

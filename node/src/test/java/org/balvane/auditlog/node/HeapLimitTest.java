@@ -27,7 +27,7 @@ final class HeapLimitTest {
         long foreignOwnerCount = PEER_COUNT + readLimit("format.Configuration", "MAX_AUDITOR_COUNT");
         long connectionCount = readLimit("transport.Server", "MAX_HANDSHAKE_COUNT")
                 + readLimit("transport.Server", "MAX_OWN_CLIENT_COUNT")
-                + foreignOwnerCount * readLimit("transport.Server", "MAX_FOREIGN_CLIENT_COUNT");
+                + foreignOwnerCount * readLimit("transport.Server", "MIN_FOREIGN_CLIENT_COUNT");
         long sharedBytes = readLimit("transport.Server", "OWN_REASSEMBLY_BYTES")
                 + readLimit("transport.Server", "TOTAL_FOREIGN_REASSEMBLY_BYTES")
                 + readLimit("transport.Endpoint", "NODE_REASSEMBLY_BYTES")

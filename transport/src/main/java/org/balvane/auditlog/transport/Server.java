@@ -8,12 +8,20 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -25,7 +33,14 @@ import org.slf4j.LoggerFactory;
 final class Server {
     static final int MAX_HANDSHAKE_COUNT = 512;
     static final int MAX_OWN_CLIENT_COUNT = 2048;
-    static final int MAX_FOREIGN_CLIENT_COUNT = 256;
+
+    /** Another owner's share of {@link #TOTAL_FOREIGN_CLIENT_COUNT} is at least this. */
+    private static final int MIN_FOREIGN_CLIENT_COUNT = 256;
+
+    /** In a small shard, each node may be the standby of all producers of a member, whose readers must still connect. */
+    private static final int MAX_FOREIGN_CLIENT_COUNT = Limits.MAX_PRODUCERS_PER_MEMBER + MIN_FOREIGN_CLIENT_COUNT;
+
+    private static final int TOTAL_FOREIGN_CLIENT_COUNT = 44 * MIN_FOREIGN_CLIENT_COUNT;
     private static final long OWN_REASSEMBLY_BYTES = 64L * Connection.MAX_REQUEST_BYTES;
     private static final long FOREIGN_REASSEMBLY_BYTES = 8L * Connection.MAX_REQUEST_BYTES;
     private static final long TOTAL_FOREIGN_REASSEMBLY_BYTES = 64L * Connection.MAX_REQUEST_BYTES;
@@ -48,7 +63,7 @@ final class Server {
     private final ServerChannel channel;
     private int tickAcceptCount;
 
-    private record ClientGroup(Set<Connection> connections, int maxCount, ReassemblyBudget budget) {}
+    private record ClientGroup(Set<Connection> connections, ReassemblyBudget budget) {}
 
     Server(Endpoint endpoint, Identity.Node self, Acceptor nodeAcceptor, Acceptor clientAcceptor) {
         this.endpoint = endpoint;
@@ -88,12 +103,33 @@ final class Server {
             channel.config().setAutoRead(false);
         }
         if (handshakes.size() >= MAX_HANDSHAKE_COUNT) {
-            handshakes.getFirst().close("more than " + MAX_HANDSHAKE_COUNT + " handshakes are pending");
+            selectEvictedHandshake().close("more than " + MAX_HANDSHAKE_COUNT + " handshakes are pending");
         }
         Connection connection = endpoint.addConnection(child, false, new Admission());
         if (connection.isOpen()) {
             handshakes.add(connection);
         }
+    }
+
+    /** Returns the oldest handshake of the host that has the most, so that its flood evicts no peer and no other client. */
+    private Connection selectEvictedHandshake() {
+        Map<InetAddress, List<Connection>> byHost = handshakes.stream()
+                .collect(Collectors.groupingBy(
+                        connection -> connection.getRemoteAddress().getAddress(),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        return Collections.max(byHost.values(), Comparator.comparingInt(List::size))
+                .getFirst();
+    }
+
+    private int getMaxClientCount(Identity client) {
+        if (client.getLimitKey().equals(self.member())) {
+            return MAX_OWN_CLIENT_COUNT;
+        }
+        Configuration configuration = endpoint.getConfigurations().getNewest();
+        int ownerCount =
+                configuration.getSlotCount() - 1 + configuration.auditors().size();
+        return Math.clamp(TOTAL_FOREIGN_CLIENT_COUNT / ownerCount, MIN_FOREIGN_CLIENT_COUNT, MAX_FOREIGN_CLIENT_COUNT);
     }
 
     private ClientGroup findClientGroup(Identity peer) throws RejectedConnectionException {
@@ -102,13 +138,11 @@ final class Server {
         }
         ClientGroup group = clientGroups.computeIfAbsent(
                 peer.getLimitKey(),
-                key -> key.equals(self.member())
-                        ? new ClientGroup(
-                                new HashSet<>(), MAX_OWN_CLIENT_COUNT, new ReassemblyBudget(OWN_REASSEMBLY_BYTES))
-                        : new ClientGroup(
-                                new HashSet<>(),
-                                MAX_FOREIGN_CLIENT_COUNT,
-                                foreignTotal.createBudget(FOREIGN_REASSEMBLY_BYTES)));
+                key -> new ClientGroup(
+                        new HashSet<>(),
+                        key.equals(self.member())
+                                ? new ReassemblyBudget(OWN_REASSEMBLY_BYTES)
+                                : foreignTotal.createBudget(FOREIGN_REASSEMBLY_BYTES)));
         group.connections().removeIf(connection -> !connection.isOpen());
 
         return group;
@@ -127,9 +161,9 @@ final class Server {
             Origin origin = endpoint.getConfigurations().getOrigin(self.shard());
             checkOrigin(hello.origin(), origin);
             ClientGroup group = hello.purpose() == Purpose.CLIENT ? findClientGroup(getPeer()) : null;
-            if (group != null && group.connections().size() >= group.maxCount()) {
-                throw new IOException(
-                        "the owner of " + getPeer() + " has reached its limit of " + group.maxCount() + " connections");
+            if (group != null && group.connections().size() >= getMaxClientCount(getPeer())) {
+                throw new IOException("the owner of " + getPeer() + " has reached its limit of "
+                        + getMaxClientCount(getPeer()) + " connections");
             }
             // The reply precedes whatever the acceptor sends, and is withdrawn if the acceptor rejects the connection.
             connection.sendFrame(

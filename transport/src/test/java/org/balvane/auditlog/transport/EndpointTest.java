@@ -8,6 +8,7 @@ import static org.balvane.auditlog.transport.TestNetwork.takeNext;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -25,6 +26,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Mutations;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.transport.Counters.Counter;
@@ -34,6 +36,8 @@ import org.balvane.auditlog.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Clients against the node of member 0 in shard 0. */
 class EndpointTest {
@@ -250,17 +254,37 @@ class EndpointTest {
 
     @Test
     void limitsConnectionsPerMember() throws Exception {
+        int maxCount = Limits.MAX_PRODUCERS_PER_MEMBER + 256;
         Endpoint client = network.createEndpoint(clientCredentials);
-        for (int i = 0; i < Server.MAX_FOREIGN_CLIENT_COUNT; i++) {
+        for (int i = 0; i < maxCount; i++) {
             client.connect(0, 0, clientHandler).get();
         }
         assertThatThrownBy(() -> connect(network.authorities.get(1).issueClient(8)))
                 .hasCauseExactlyInstanceOf(IOException.class)
-                .hasMessageContaining("limit of 256 connections");
+                .hasMessageContaining("limit of 1280 connections");
         assertThat(connect(network.authorities.get(2).issueClient(8)).isOpen()).isTrue();
         client.close();
-        waitUntil("the connections close", () -> serverHandler.closeReasons.size() == Server.MAX_FOREIGN_CLIENT_COUNT);
+        waitUntil("the connections close", () -> serverHandler.closeReasons.size() == maxCount);
         assertThat(connect(clientCredentials).isOpen()).isTrue();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void evictsOnlyTheHandshakesOfTheHostThatHasTheMost() throws Exception {
+        List<Socket> flood = new ArrayList<>();
+        try (Socket oldest = new Socket(address.getAddress(), address.getPort())) {
+            for (int i = 0; i < Server.MAX_HANDSHAKE_COUNT; i++) {
+                flood.add(new Socket(address.getAddress(), address.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0));
+            }
+            waitUntil("a handshake is evicted", () -> server.getCounters().get(Counter.REJECTED_CONNECTIONS) > 0);
+
+            oldest.setSoTimeout(200);
+            assertThatThrownBy(() -> oldest.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+        } finally {
+            for (Socket socket : flood) {
+                socket.close();
+            }
+        }
     }
 
     @Test

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * the authority that the configuration lists for that owner, so no authority can certify another member's identity.
  */
 public record TrustStore(Configuration configuration) {
+    private static final CertificateSignatureCache VERIFIED_SIGNATURES = new CertificateSignatureCache();
+
     public Identity authenticate(X509Certificate certificate) throws CertificateException {
         Subject subject = parseSubject(certificate);
         if (subject.role() == Role.AUDITOR) {
@@ -85,7 +87,7 @@ public record TrustStore(Configuration configuration) {
     private void verifyCertificate(X509Certificate certificate, Subject subject, Bytes authority)
             throws CertificateException {
         try {
-            certificate.verify(Credentials.parseCertificate(authority).getPublicKey(), Credentials.PROVIDER);
+            VERIFIED_SIGNATURES.verify(certificate, authority);
         } catch (GeneralSecurityException e) {
             throw new CertificateException(
                     "certificate " + subject + " is not signed by its owner's authority in epoch "
