@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli;
 
-import org.balvane.auditlog.transport.HostAddresses;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +34,7 @@ import org.balvane.auditlog.cli.operations.UpgradeCommand;
 import org.balvane.auditlog.cli.verify.AuditCommand;
 import org.balvane.auditlog.cli.verify.VerifyCommand;
 import org.balvane.auditlog.format.Release;
+import org.balvane.auditlog.transport.HostAddresses;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 

@@ -7,10 +7,10 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Recorder;
 import org.balvane.auditlog.testkit.faults.system.Libc;
 
@@ -18,7 +18,7 @@ import org.balvane.auditlog.testkit.faults.system.Libc;
 final class Forwarder implements Runnable {
     private static final int POLL_DESCRIPTOR_LENGTH = 8;
     private static final short POLLIN = 1;
-    private static final int MAX_READS_PER_POLL = 32;
+    private static final int MAX_READS_PER_POLL = 128;
     private static final long MAX_SLEEP_NANOS = 500_000_000;
     /** Deliveries this close to each other share one wake-up. */
     private static final long TIMER_RESOLUTION_NANOS = 100_000;
@@ -26,20 +26,34 @@ final class Forwarder implements Runnable {
     /** A real network does not wait for the nodes, whose consensus threads run at nice -5. */
     private static final int NICE_INCREMENT = -20;
 
-    private record Delivery(long dueNanos, long sequence, Port destination, Packet packet, boolean hasArrived) {}
+    private record Delivery(long dueNanos, long sequence, Port destination, Packet packet, boolean hasArrived)
+            implements Comparable<Delivery> {
+        @Override
+        public int compareTo(Delivery other) {
+            return dueNanos == other.dueNanos
+                    ? Long.compare(sequence, other.sequence)
+                    : Long.compare(dueNanos, other.dueNanos);
+        }
+    }
 
     private final VirtualNetwork network;
     private final List<Port> ports;
+    private final long passNanos;
     private final Recorder latenessMicros;
     private final SplittableRandom random = new SplittableRandom();
     private final byte[] buffer = new byte[66_000];
     /** Bounded by the ports' rates times their delays. */
-    private final PriorityQueue<Delivery> queue =
-            new PriorityQueue<>(Comparator.comparingLong(Delivery::dueNanos).thenComparingLong(Delivery::sequence));
+    private final PriorityQueue<Delivery> queue = new PriorityQueue<>();
 
     private long nextSequence;
+    private boolean isBacklogged;
 
-    Forwarder(VirtualNetwork network, List<Port> ports, Recorder latenessMicros) {
+    /** How long the packets of the current pass have waited in their devices, on average. */
+    private long readDelayNanos;
+
+    /** @param passNanos the least time between two passes over the ports and the queue, which saves wake-ups */
+    Forwarder(VirtualNetwork network, List<Port> ports, long passNanos, Recorder latenessMicros) {
+        this.passNanos = passNanos;
         this.network = network;
         this.ports = ports;
         this.latenessMicros = latenessMicros;
@@ -55,7 +69,13 @@ final class Forwarder implements Runnable {
             descriptors.set(JAVA_SHORT, index * POLL_DESCRIPTOR_LENGTH + 4, POLLIN);
         }
         while (true) {
-            timeout.setAtIndex(JAVA_LONG, 1, deliverDuePackets());
+            long startNanos = System.nanoTime();
+            long sleepNanos = deliverDuePackets();
+            long pauseNanos = isBacklogged ? 0 : Math.max(0, startNanos + passNanos - System.nanoTime());
+            LockSupport.parkNanos(pauseNanos);
+            readDelayNanos = pauseNanos / 2;
+            isBacklogged = false;
+            timeout.setAtIndex(JAVA_LONG, 1, Math.max(0, sleepNanos - pauseNanos));
             Libc.poll(descriptors, ports.size(), timeout);
             for (long index = 0; index < ports.size(); index++) {
                 if (descriptors.get(JAVA_SHORT, index * POLL_DESCRIPTOR_LENGTH + 6) != 0) {
@@ -73,6 +93,7 @@ final class Forwarder implements Runnable {
             }
             routePacket(source, new Packet(Arrays.copyOf(buffer, length)));
         }
+        isBacklogged = true;
     }
 
     private void routePacket(Port source, Packet packet) {
@@ -84,7 +105,8 @@ final class Forwarder implements Runnable {
             Libc.write(destination.descriptor, packet.getBytes());
             return;
         }
-        long sentNanos = source.egress.enqueue(System.nanoTime(), packet.getWireLength(), source.megabitsPerSecond);
+        long sentNanos = source.egress.enqueue(
+                System.nanoTime() - readDelayNanos, packet.getWireLength(), source.megabitsPerSecond);
         if (sentNanos == RateLimiter.DROPPED) {
             network.overflowCount.add(packet.getSegmentCount());
             return;
@@ -102,13 +124,14 @@ final class Forwarder implements Runnable {
 
     /** Returns the nanoseconds until the next delivery. */
     private long deliverDuePackets() {
-        long nowNanos = System.nanoTime();
-        while (!queue.isEmpty() && queue.element().dueNanos() <= nowNanos) {
+        // A packet leaves in the pass that is nearest to its time, so that the mean delay is the profile's.
+        long horizonNanos = System.nanoTime() + passNanos / 2;
+        while (!queue.isEmpty() && queue.element().dueNanos() <= horizonNanos) {
             Delivery delivery = queue.remove();
             Port destination = delivery.destination();
             Packet packet = delivery.packet();
             if (delivery.hasArrived()) {
-                latenessMicros.recordValue((System.nanoTime() - delivery.dueNanos()) / 1000);
+                latenessMicros.recordValue(Math.max(0, System.nanoTime() - delivery.dueNanos()) / 1000);
                 Libc.write(destination.descriptor, packet.getBytes());
                 continue;
             }

@@ -222,6 +222,6 @@ public final class VirtualNetwork {
         Thread.ofPlatform()
                 .daemon()
                 .name("switch-" + firstPort)
-                .start(new Forwarder(this, ports.subList(firstPort, endPort), recorder));
+                .start(new Forwarder(this, ports.subList(firstPort, endPort), profile.passNanos, recorder));
     }
 }

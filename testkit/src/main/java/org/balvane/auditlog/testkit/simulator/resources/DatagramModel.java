@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.simulator.resources;
 
-import org.balvane.auditlog.transport.datagram.FeedbackTimer;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.Message;
@@ -8,6 +7,7 @@ import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramSession;
 import org.balvane.auditlog.transport.datagram.Feedback;
+import org.balvane.auditlog.transport.datagram.FeedbackTimer;
 import org.balvane.auditlog.transport.datagram.FragmentHeader;
 import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.datagram.PeerLimits;
