@@ -2,22 +2,24 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** See journal/replacement-beside-lost-disk-stops-shard.md. */
+/** A newcomer takes its predecessor's number. See journal/replacement-beside-lost-disk-stops-shard.md, and MemberChangeScenarioTest for one that catches up first. */
 class ReplacementScenarioTest {
     /** To its peers, a newcomer is a member with new keys and an empty disk. */
     @Test
-    @ExpectedFailure(message = "the height after the activation")
-    void shardOfFourContinuesIfADiskIsLostDuringAReplacement() {
+    void newcomerAndALostDiskDoNotRecoverFromTwoIntactDisks() {
         Scenario scenario = activateReplacement(Scenario.createSettings(4));
         MemberSet.of(2, 3).forEach(scenario.shard::wipeDisk);
 
-        checkProgress(scenario);
+        MemberSet.of(2, 3).forEach(scenario.shard::start);
+        scenario.runFor(20_000);
+
+        assertThat(scenario.getStatus(2).recovered()).isFalse();
+        assertThat(scenario.getStatus(3).recovered()).isFalse();
     }
 
     /** The rejected fix: a newcomer's disk counts as intact, like one of a new cluster. */
