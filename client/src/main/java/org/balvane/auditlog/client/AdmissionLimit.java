@@ -14,6 +14,8 @@ public final class AdmissionLimit {
     private static final int OVERLOADED_PERIOD_COUNT = 3;
     /** How long an entry may wait for the send window, which adds about as much again. */
     private static final long MAX_DRAIN_MILLIS = 1000;
+    /** No limit begins while a new entry would get its receipt within this time. */
+    private static final long TOLERATED_WAIT_MILLIS = 2000;
     /** The limit ends when the unsent entries drain within this time. */
     private static final long RECOVERED_DRAIN_MILLIS = MAX_DRAIN_MILLIS / 4;
 
@@ -45,9 +47,12 @@ public final class AdmissionLimit {
             return;
         }
         growingPeriodCount = offeredBytes.sumThenReset() > savedBytes && queuedBytes > 0 ? growingPeriodCount + 1 : 0;
-        long drainMillis = (queuedBytes - sentBytes) * periodMillis / Math.max(1, savedBytes);
+        double millisPerByte = (double) periodMillis / Math.max(1, savedBytes);
+        double drainMillis = (queuedBytes - sentBytes) * millisPerByte;
         boolean isOverloaded = limitBytes == UNLIMITED
-                ? growingPeriodCount >= OVERLOADED_PERIOD_COUNT && drainMillis > MAX_DRAIN_MILLIS
+                ? growingPeriodCount >= OVERLOADED_PERIOD_COUNT
+                        && drainMillis > MAX_DRAIN_MILLIS
+                        && queuedBytes * millisPerByte > TOLERATED_WAIT_MILLIS
                 : drainMillis > RECOVERED_DRAIN_MILLIS;
         limitBytes = isOverloaded ? sentBytes + savedBytes * MAX_DRAIN_MILLIS / periodMillis : UNLIMITED;
         periodStartMillis = nowMillis;

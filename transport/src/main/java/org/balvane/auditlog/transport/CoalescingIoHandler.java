@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * which arrive close together share one wake-up. Tasks and timers are not delayed, and neither is a message that finds
  * the loop idle (journal/event-loop-cost.md).
  */
-final class CoalescingIoHandler implements IoHandler {
+public final class CoalescingIoHandler implements IoHandler {
     private final IoHandler delegate;
     private final long intervalNanos;
     private volatile @Nullable Thread parkedThread;
     private long nextPollNanos = System.nanoTime();
 
-    CoalescingIoHandler(IoHandler delegate, long intervalNanos) {
+    public CoalescingIoHandler(IoHandler delegate, long intervalNanos) {
         this.delegate = delegate;
         this.intervalNanos = intervalNanos;
     }

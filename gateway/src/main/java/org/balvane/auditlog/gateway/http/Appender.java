@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -145,7 +144,15 @@ public final class Appender {
     CompletableFuture<Reply> appendOrReplay(Call call, Function<ParserVersion, CompletableFuture<Reply>> append) {
         CompletableFuture<Reply> result =
                 CompletableFuture.completedFuture(ParserVersion.CURRENT).thenCompose(append);
-        if (!call.headers().contains(IDEMPOTENCY_KEY)) {
+        return call.headers().contains(IDEMPOTENCY_KEY)
+                ? result.exceptionallyCompose(failure -> replayRequest(call, append, failure))
+                : result;
+    }
+
+    private CompletableFuture<Reply> replayRequest(
+            Call call, Function<ParserVersion, CompletableFuture<Reply>> append, Throwable firstFailure) {
+        CompletableFuture<Reply> result = CompletableFuture.failedFuture(firstFailure);
+        if (isTemporary(firstFailure)) {
             return result;
         }
         for (ParserVersion version : EARLIER_PARSERS) {
@@ -299,8 +306,10 @@ public final class Appender {
             return CompletableFuture.supplyAsync(
                     () -> findPositionsUnderInvalidKey(records, idempotency), Thread::startVirtualThread);
         }
-        long copiedBytes =
-                records.stream().mapToLong(KeyedRecord::computeCopiedLength).sum();
+        long copiedBytes = 0;
+        for (KeyedRecord record : records) {
+            copiedBytes += record.computeCopiedLength();
+        }
         if (copiedBytes > MAX_COPIED_BYTES) {
             throw new HttpError(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
@@ -308,10 +317,15 @@ public final class Appender {
                             + " bytes to this request; the limit is " + MAX_COPIED_BYTES);
         }
         call.reservation().add(copiedBytes);
-        Executor executor = copiedBytes > MAX_INLINE_COPIED_BYTES ? Thread::startVirtualThread : Runnable::run;
-        return CompletableFuture.supplyAsync(() -> sealRecords(call, records, idempotency), executor)
-                .thenCompose(request -> spool.offer(
-                        Stream.concat(Stream.of(request), notices.stream()).toList()));
+        Supplier<CompletableFuture<List<Position>>> submission = () -> {
+            List<Spool.Group> groups = new ArrayList<>(notices);
+            groups.addFirst(sealRecords(call, records, idempotency));
+            return spool.offer(groups);
+        };
+        return copiedBytes > MAX_INLINE_COPIED_BYTES
+                ? CompletableFuture.completedFuture(submission)
+                        .thenComposeAsync(Supplier::get, Thread::startVirtualThread)
+                : submission.get();
     }
 
     /** A record with an id is saved once, also if requests with different idempotency keys hold it. */
@@ -338,16 +352,15 @@ public final class Appender {
         }
     }
 
-    /** Retries of one request share {@code result}, so the timeout applies to a copy. */
+    /** Fails {@code result}, which no other request may share, at {@code deadlineNanos}. */
     private <T> CompletableFuture<T> limitWait(
             CompletableFuture<T> result, long deadlineNanos, Supplier<String> cause) {
-        CompletableFuture<T> limited = result.copy();
         Timeout timeout = TIMEOUTS.newTimeout(
-                _ -> limited.completeExceptionally(new TimeoutException(
+                _ -> result.completeExceptionally(new TimeoutException(
                         "no receipt within " + files.settings().http().timeoutSeconds() + " s; " + cause.get())),
                 deadlineNanos - System.nanoTime(),
                 TimeUnit.NANOSECONDS);
-        return limited.whenComplete((_, _) -> timeout.cancel());
+        return result.whenComplete((_, _) -> timeout.cancel());
     }
 
     private static @Nullable Idempotency computeIdempotency(Call call, List<KeyedRecord> records) {
@@ -357,13 +370,13 @@ public final class Appender {
         }
         FormatException.checkRange("the length of " + IDEMPOTENCY_KEY, key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
         Encoder routingKeys = new Encoder();
-        records.forEach(record ->
-                routingKeys.writeList(record.entries().stream().map(Entry::key).toList()));
-        return Idempotency.compute(
-                call.caller(),
-                key,
-                records.stream().map(KeyedRecord::hashedEntry).toList(),
-                routingKeys.toBytes());
+        List<Entry> hashedEntries = new ArrayList<>(records.size());
+        for (KeyedRecord record : records) {
+            routingKeys.writeU32(record.entries().size());
+            record.entries().forEach(entry -> routingKeys.write(entry.key()));
+            hashedEntries.add(record.hashedEntry());
+        }
+        return Idempotency.compute(call.caller(), key, hashedEntries, routingKeys.toBytes());
     }
 
     private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> result, Supplier<String> adviceSupplier) {

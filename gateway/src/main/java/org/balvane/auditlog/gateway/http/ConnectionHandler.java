@@ -215,29 +215,25 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         CompletableFuture<Void> sent = new CompletableFuture<>();
         lastResponse = sent;
         channel.config().setAutoRead(++pendingCount < MAX_PENDING_COUNT);
-        var _ = startEndpoint(request)
-                .handle((reply, failure) ->
-                        failure == null ? finishSuccess(request, reply) : finishFailure(request, failure))
-                .thenCombine(previous, (reply, _) -> reply)
-                .thenAccept(reply -> {
-                    reply.headers()
-                            .set(
-                                    HttpHeaderNames.CONNECTION,
-                                    keepsAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-                    Executor executor = reply.isStreamed() ? Thread::startVirtualThread : channel.eventLoop();
-                    executor.execute(() -> {
-                        var _ = sendReply(request.request, reply).addListener(written -> {
-                            request.reservation.release();
-                            channel.config().setAutoRead(--pendingCount < MAX_PENDING_COUNT);
-                            if (!written.isSuccess()
-                                    || reply.headers()
-                                            .contains(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, false)) {
-                                var _ = channel.close();
-                            }
-                            sent.complete(null);
-                        });
-                    });
-                });
+        var _ = startEndpoint(request).handle((result, failure) -> {
+            Reply reply = failure == null ? finishSuccess(request, result) : finishFailure(request, failure);
+            reply.headers()
+                    .set(HttpHeaderNames.CONNECTION, keepsAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+            Executor executor = reply.isStreamed() ? Thread::startVirtualThread : channel.eventLoop();
+            return previous.thenRun(() -> executor.execute(() -> completeRequest(request, reply, sent)));
+        });
+    }
+
+    private void completeRequest(Incoming request, Reply reply, CompletableFuture<Void> sent) {
+        var _ = sendReply(request.request, reply).addListener(written -> {
+            request.reservation.release();
+            channel.config().setAutoRead(--pendingCount < MAX_PENDING_COUNT);
+            if (!written.isSuccess()
+                    || reply.headers().contains(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, false)) {
+                var _ = channel.close();
+            }
+            sent.complete(null);
+        });
     }
 
     private Reply finishSuccess(Incoming request, Reply reply) {

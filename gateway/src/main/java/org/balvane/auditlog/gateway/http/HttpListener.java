@@ -19,12 +19,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
+import org.balvane.auditlog.transport.CoalescingIoHandler;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP/1.1 server. */
 public final class HttpListener {
     private static final int MAX_THREAD_COUNT = 8;
     private static final int IDLE_TIMEOUT_SECONDS = 120;
+    /** Under load, the requests of this time share a wake-up. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
     private final MemoryBudget budget = new MemoryBudget();
@@ -40,7 +44,8 @@ public final class HttpListener {
                 .group(new MultiThreadIoEventLoopGroup(
                         Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
                         new DefaultThreadFactory("http", true),
-                        NioIoHandler.newFactory()))
+                        executor -> new CoalescingIoHandler(
+                                NioIoHandler.newFactory().newHandler(executor), POLL_INTERVAL.toNanos())))
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

@@ -320,10 +320,11 @@ public final class Database implements AutoCloseable {
 
     /** Returns how long the oldest write or sync in progress has waited for the disk. */
     Duration getStallTime() {
-        return Duration.ofNanos(startNanosByThread.values().stream()
-                .mapToLong(startNanos -> System.nanoTime() - startNanos)
-                .max()
-                .orElse(0));
+        long longestNanos = 0;
+        for (long startNanos : startNanosByThread.values()) {
+            longestNanos = Math.max(longestNanos, System.nanoTime() - startNanos);
+        }
+        return Duration.ofNanos(longestNanos);
     }
 
     @Override

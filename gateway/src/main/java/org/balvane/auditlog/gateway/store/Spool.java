@@ -58,10 +58,14 @@ public final class Spool {
             this(entries, List.of(), idempotency);
         }
 
-        private long estimateMemoryBytes() {
-            return computeLength(entries)
-                    + OFFERED_ENTRY_OVERHEAD_BYTES * entries.size()
-                    + subgroups.stream().mapToLong(Group::estimateMemoryBytes).sum();
+        private static long estimateMemoryBytes(List<Group> groups) {
+            long byteCount = 0;
+            for (Group group : groups) {
+                byteCount += computeLength(group.entries)
+                        + OFFERED_ENTRY_OVERHEAD_BYTES * group.entries.size()
+                        + estimateMemoryBytes(group.subgroups);
+            }
+            return byteCount;
         }
     }
 
@@ -192,18 +196,26 @@ public final class Spool {
             return CompletableFuture.failedFuture(new SpoolRefusal(
                     SpoolRefusal.Reason.FULL, "over " + MAX_OFFERED_BYTES + " bytes wait for the gateway's disk"));
         }
-        long length = groups.stream().mapToLong(Group::estimateMemoryBytes).sum();
+        long length = Group.estimateMemoryBytes(groups);
         offeredBytes.addAndGet(length);
         CompletableFuture<List<Position>> result = new CompletableFuture<>();
         submissions.add(batch -> {
-            try {
-                List<Position> positions = admitGroups(batch, groups);
-                return () -> result.complete(positions);
-            } catch (SpoolRefusal e) {
-                return () -> result.completeExceptionally(e);
-            }
+            Runnable completion = admitRequest(batch, groups, result);
+            return () -> {
+                offeredBytes.addAndGet(-length);
+                completion.run();
+            };
         });
-        return result.whenComplete((_, _) -> offeredBytes.addAndGet(-length));
+        return result;
+    }
+
+    private Runnable admitRequest(Database.Batch batch, List<Group> groups, CompletableFuture<List<Position>> result) {
+        try {
+            List<Position> positions = admitGroups(batch, groups);
+            return () -> result.complete(positions);
+        } catch (SpoolRefusal e) {
+            return () -> result.completeExceptionally(e);
+        }
     }
 
     /**
@@ -339,11 +351,11 @@ public final class Spool {
 
     /** Completes like {@link #awaitStoredReceipts}, with the receipts of {@code selected}, which are among {@code positions}. */
     public CompletableFuture<Iterator<Receipt>> awaitReceipts(List<Position> positions, List<Position> selected) {
-        List<CompletableFuture<Optional<Receipt>>> arrivals = selected.size() > MAX_AWAITED_RECEIPT_COUNT
-                ? List.of()
-                : selected.stream()
-                        .map(position -> shards.get(position.shard()).awaitSaved(position.number()))
-                        .toList();
+        List<CompletableFuture<Optional<Receipt>>> arrivals = new ArrayList<>();
+        if (selected.size() <= MAX_AWAITED_RECEIPT_COUNT) {
+            selected.forEach(
+                    position -> arrivals.add(shards.get(position.shard()).awaitSaved(position.number())));
+        }
         CompletableFuture<?> saved =
                 positions.size() == 1 && selected.size() == 1 ? arrivals.getFirst() : awaitStoredReceipts(positions);
         return saved.thenCompose(_ -> {
@@ -512,7 +524,11 @@ public final class Spool {
     }
 
     private static int computeLength(List<Entry> entries) {
-        return entries.stream().mapToInt(Entry::getEncodedLength).sum();
+        int length = 0;
+        for (Entry entry : entries) {
+            length += entry.getEncodedLength();
+        }
+        return length;
     }
 
     private synchronized boolean tryReserveBytes(int length, long limitBytes) {
