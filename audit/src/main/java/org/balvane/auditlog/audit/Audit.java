@@ -1,5 +1,6 @@
 package org.balvane.auditlog.audit;
 
+import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +47,7 @@ public final class Audit implements Closeable {
     private final List<String> warnings = new ArrayList<>();
     private final EquivocationSearch equivocations = new EquivocationSearch();
     private ConfigurationChain chain;
+    private @Nullable PeriodSelection selection;
     private long anchorCount;
     private long receiptCount;
     private boolean receiptsInLog = true;
@@ -81,8 +83,16 @@ public final class Audit implements Closeable {
             Rebuilder rebuilder)
             throws IOException, VerificationException {
         try (Audit audit = new Audit(genesis, options)) {
-            SegmentInventory current = audit.addInventory(genesis, inventory, onProgress);
-            audit.addSegments(genesis, rebuilder.rebuildSegments(current.getDataDirectories()), _ -> {});
+            SegmentInventory current = inventory;
+            if (options.period() == null) {
+                current = audit.addInventory(genesis, inventory, onProgress);
+                audit.addSegments(genesis, rebuilder.rebuildSegments(current.getDataDirectories()), _ -> {});
+            } else {
+                audit.addPeriod(genesis, inventory, options.period(), rebuilder, onProgress);
+            }
+            for (Map.Entry<SegmentFile, ShardAudit> valid : audit.shardsByFile.entrySet()) {
+                valid.getValue().addPrunedHeight(current.getPrunedHeight(valid.getKey()));
+            }
             audit.addCodedDirectories(current.getDataDirectories());
             audit.addExpiryRecords(current.getExpiryRecords());
             audit.addRetainedHeaders(inventory);
@@ -170,10 +180,18 @@ public final class Audit implements Closeable {
                     .filter(file -> !listedPaths.contains(file.path()) && mayFillGap(file))
                     .toList();
         }
-        for (Map.Entry<SegmentFile, ShardAudit> valid : shardsByFile.entrySet()) {
-            valid.getValue().addPrunedHeight(current.getPrunedHeight(valid.getKey()));
-        }
         return current;
+    }
+
+    private void addPeriod(
+            ConfigurationChain genesis, SegmentInventory inventory, AuditPeriod period, Rebuilder rebuilder, LongConsumer onProgress)
+            throws IOException {
+        List<SegmentFile> files = new ArrayList<>(inventory.getFiles());
+        files.addAll(rebuilder.rebuildSegments(inventory.getDataDirectories()));
+        selection = new PeriodSelection(files, period);
+        List<SegmentFile> selected = selection.getFiles();
+        onProgress.accept(Math.max(0, inventory.getByteCount() - selected.stream().mapToLong(SegmentFile::syncedLength).sum()));
+        addSegments(genesis, selected, onProgress);
     }
 
     private void addCodedDirectories(List<Path> directories) throws IOException {
@@ -260,7 +278,7 @@ public final class Audit implements Closeable {
     private ShardAudit getShard(int shard) throws IOException {
         ShardAudit audit = shards.get(shard);
         if (audit == null) {
-            audit = new ShardAudit(chain, shard, options.until());
+            audit = new ShardAudit(chain, shard, options.until(), options.period() == null || selection == null ? null : new PeriodBounds(options.period(), shard, selection.findLaterIndex(shard)));
             shards.put(shard, audit);
         }
         return audit;
@@ -349,7 +367,8 @@ public final class Audit implements Closeable {
                 receiptCount,
                 receiptsInLog,
                 chain,
-                evidence.stream().distinct().toList());
+                evidence.stream().distinct().toList(),
+options.period());
     }
 
     private void addFinding(Finding finding) {
@@ -361,7 +380,8 @@ public final class Audit implements Closeable {
     }
 
     private void addWarnings(ShardReport report, ShardAudit audit) {
-        if (audit.getClaimedSize() > report.size() && !options.until().equals(Instant.MAX)) {
+        audit.findEarlyEnd().ifPresent(warnings::add);
+        if (audit.getClaimedSize() > report.size() && !audit.excludesLaterBlocks() && !options.until().equals(Instant.MAX)) {
             warnings.add("shard " + report.shard() + " ends at size " + report.size() + ", but an anchor gives it size "
                     + audit.getClaimedSize() + ": the later entries were not audited");
         }
@@ -374,7 +394,7 @@ public final class Audit implements Closeable {
             warnings.add("shard " + report.shard() + ": " + uncheckedCount
                     + " checkpoints of receipts or anchors lie in missing segments");
         }
-        if (report.epoch() < chain.getEpoch()) {
+        if (report.epoch() < chain.getEpoch() && !audit.excludesLaterBlocks()) {
             warnings.add("shard " + report.shard() + " ends in epoch " + report.epoch() + ", but epoch "
                     + chain.getEpoch() + " exists: its last entries rest on keys that may be retired");
         }

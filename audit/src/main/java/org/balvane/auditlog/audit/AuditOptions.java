@@ -1,5 +1,6 @@
 package org.balvane.auditlog.audit;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -12,6 +13,11 @@ import java.util.List;
  * @param until a shard may end before anchors that may have been logged after this time
  * @param allSignatures whether to verify the signatures that a later one in the same hash chain makes redundant
  * @param allowPruned whether a range that a data directory marks as pruned is a warning instead of a finding
+ * @param period null for the whole log
  */
 public record AuditOptions(
-        List<Path> receiptFiles, boolean wholeCluster, Instant until, boolean allSignatures, boolean allowPruned) {}
+        List<Path> receiptFiles, boolean wholeCluster, Instant until, boolean allSignatures, boolean allowPruned, @Nullable AuditPeriod period) {
+    public AuditOptions(List<Path> receiptFiles, boolean wholeCluster, Instant until, boolean allSignatures, boolean allowPruned) {
+        this(receiptFiles, wholeCluster, until, allSignatures, allowPruned, null);
+    }
+}

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.audit;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
@@ -12,6 +13,7 @@ import org.balvane.auditlog.format.Evidence;
  * @param receiptsInLog false if a receipt is of a shard or of a part of the log that was not read
  * @param chain genesis and every configuration found
  * @param evidence the proofs of equivocation in the log, and those that stored but uncommitted headers yield
+ * @param period null for the whole log
  */
 public record AuditReport(
         List<Finding> findings,
@@ -20,4 +22,5 @@ public record AuditReport(
         long receiptCount,
         boolean receiptsInLog,
         ConfigurationChain chain,
-        List<Evidence> evidence) {}
+        List<Evidence> evidence,
+@Nullable AuditPeriod period) {}

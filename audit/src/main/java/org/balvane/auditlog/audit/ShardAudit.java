@@ -1,5 +1,6 @@
 package org.balvane.auditlog.audit;
 
+import java.util.Optional;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -44,6 +45,7 @@ final class ShardAudit implements Closeable {
     private final Set<Checkpoint> uncommitted = new HashSet<>();
     private final List<Expiry> expiries = new ArrayList<>();
     private final Instant until;
+    private final @Nullable PeriodBounds bounds;
 
     /** The log times of the last windows up to {@link #until}. */
     private final NavigableSet<Long> lastWindowTimes = new TreeSet<>();
@@ -65,7 +67,8 @@ final class ShardAudit implements Closeable {
     /** A segment that is valid by itself and differs from {@code existing}. */
     private record Fork(CheckpointTable.Row existing, SegmentFile file) {}
 
-    ShardAudit(ConfigurationChain genesis, int shard, Instant until) throws IOException {
+    ShardAudit(ConfigurationChain genesis, int shard, Instant until, @Nullable PeriodBounds bounds) throws IOException {
+        this.bounds = bounds;
         this.shard = shard;
         this.until = until;
         newest = LedgerState.createGenesis(genesis, shard);
@@ -134,6 +137,9 @@ final class ShardAudit implements Closeable {
             return false;
         }
         coverage.add(segment.start(), segment.end().getHeader());
+        if (bounds != null) {
+            bounds.addSegment(segment.start(), segment.end().getHeader());
+        }
         history.merge(segment.history());
         uncommitted.addAll(segment.uncommitted());
         for (long timeMillis : segment.windowTimes()) {
@@ -170,7 +176,7 @@ final class ShardAudit implements Closeable {
         if (checkpoint.height() <= tail.height()) {
             CheckpointTable.Row row = table.findRow(checkpoint.height());
             if (row == null) {
-                uncheckedCount++;
+                uncheckedCount += checkpoint.height() < getStartHeight() ? 0 : 1;
                 return false;
             }
             matches = row.digest().equals(CheckpointTable.computeDigest(checkpoint));
@@ -180,6 +186,7 @@ final class ShardAudit implements Closeable {
                     && checkpoint.treeRoot().equals(tail.summary().treeRoot());
         } else {
             if (required
+                    && !excludesLaterBlocks()
                     && !uncommitted.contains(checkpoint)
                     && (longestExtension == null
                             || checkpoint.treeSize()
@@ -217,6 +224,18 @@ final class ShardAudit implements Closeable {
         return claimedSize;
     }
 
+    boolean excludesLaterBlocks() {
+        return bounds != null && bounds.excludesLaterBlocks(newest.getHeader());
+    }
+
+    Optional<String> findEarlyEnd() {
+        return bounds == null ? Optional.empty() : bounds.findEarlyEnd(newest.getHeader());
+    }
+
+    private long getStartHeight() {
+        return bounds == null ? 0 : bounds.getStartHeight();
+    }
+
     long getUncheckedCount() {
         return uncheckedCount;
     }
@@ -232,6 +251,7 @@ final class ShardAudit implements Closeable {
             boolean expired =
                     expiry != null && gap.end().height() <= expiry.header().height();
             if (!expired
+                    && gap.end().height() > getStartHeight()
                     && !hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
                 Finding.Kind kind = gap.end().height() <= codedHeight
                         ? Finding.Kind.CODED
@@ -252,6 +272,10 @@ final class ShardAudit implements Closeable {
             findings.add(describeFork(firstFork, chain));
         }
         BlockHeader tail = newest.getHeader();
+        if (bounds != null && !hasInvalidSegmentAt(tail.height() + 1, Long.MAX_VALUE)) {
+            bounds.findMissingEnd(tail).ifPresent(findings::add);
+            bounds.findDiscontinuity(table, tail).ifPresent(findings::add);
+        }
         if (firstConflict != null) {
             findings.add(describeConflict(firstConflict, chain));
         } else if (longestExtension != null && !hasInvalidSegmentAt(tail.height() + 1, Long.MAX_VALUE)) {
@@ -275,14 +299,16 @@ final class ShardAudit implements Closeable {
         return new ShardReport(
                 shard,
                 coverage.getFirstIndex(Math.max(
-                        Math.max(prunedHeight, codedHeight),
+                        Math.max(Math.max(prunedHeight, codedHeight), getStartHeight()),
                         expiry == null ? 0 : expiry.header().height())),
                 header.treeSize(),
                 header.summary().treeRoot().toBytes().toBase64(),
                 header.height(),
                 header.epoch(),
                 header.summary().timeMillis(),
-                complete && expiry == null,
+                VerifiedSegment.computeDigest(header).toString(),
+                bounds == null ? null : bounds.findSinceHash(),
+                complete && expiry == null && getStartHeight() == 0,
                 expiry == null ? null : expiry.toString(),
                 segmentCount,
                 anchoredSize,

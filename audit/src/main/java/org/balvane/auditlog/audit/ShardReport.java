@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstIndex the first entry that a verified segment holds
  * @param root the tree root in base64, as in a checkpoint
+ * @param checkpointHash the SHA-256 of the encoded checkpoint at {@code height}, in hex
+ * @param sinceHash in an audit of a period, the {@code checkpointHash} that an audit of the previous period must have
  * @param complete whether every block from genesis verified and nothing contradicts them; then each producer's
  *     sequence numbers from 0 to its {@code entryCount} are present once and in order
  * @param expiry what a member's signed record says about the missing start of the log, or null
@@ -24,6 +26,8 @@ public record ShardReport(
         long height,
         int epoch,
         long timeMillis,
+        String checkpointHash,
+        @Nullable String sinceHash,
         boolean complete,
         @Nullable String expiry,
         long segmentCount,

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli;
 
+import org.balvane.auditlog.cli.client.ExportCommand;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             AppendCommand.class,
             ReadCommand.class,
+            ExportCommand.class,
             StatusCommand.class,
             VerifyCommand.class,
             AuditCommand.class,

@@ -30,6 +30,7 @@ public final class LogReader implements AutoCloseable {
     private long nextIndex;
     private long endIndex = Long.MAX_VALUE;
     private boolean confirmFreshness;
+    private @Nullable Integer dataMember;
 
     /** The tree size up to which the reader needs no quorum. */
     private final long presentedSize;
@@ -86,6 +87,11 @@ public final class LogReader implements AutoCloseable {
         return List.of();
     }
 
+    /** Downloads only the data of {@code member}. The other entries are still verified, and have empty data. Call it before the first read. */
+    public void limitDataToMember(int member) {
+        dataMember = member;
+    }
+
     /** For tests of a node: takes the end of the log from the first page, so that a stale answer is returned and not refused. */
     public void skipEndConfirmation() {
         isEndUnconfirmed = false;
@@ -135,7 +141,7 @@ public final class LogReader implements AutoCloseable {
             prefetch = requestPage(connection, page.head().certified(), false, pageEnd);
         }
         CertifiedCheckpoint head = shard.getVerified().verifyHead(page.head(), shard.getShard(), request.base());
-        List<LogEntry> entries = shard.createPageVerifier().verifyEntries(head, nextIndex, page.excerpt());
+        List<LogEntry> entries = shard.createPageVerifier().verifyEntries(head, nextIndex, page.excerpt(), dataMember);
         VerifiedState.requireTreeSize(
                 page.head(), entries.isEmpty() ? VerifiedState.getTreeSize(newest) : confirmedSize);
         new RetiredKeyCheck(shard, session, connection).confirmPage(head, entries);
@@ -158,12 +164,8 @@ public final class LogReader implements AutoCloseable {
     private PageRequest requestPage(
             NodeConnection connection, @Nullable CertifiedCheckpoint base, boolean confirm, long firstIndex) {
         Freshness freshness = new Freshness(VerifiedState.getTreeSize(base), confirm);
-        return new PageRequest(
-                connection,
-                base,
-                connection.call(
-                        new Request.Read(
-                                freshness, firstIndex, firstIndex + 1 == endIndex ? 0 : MAX_PAGE_BYTES, follow),
-                        Response.Page.class));
+        Request.Read read = new Request.Read(
+                                freshness, firstIndex, firstIndex + 1 == endIndex ? 0 : MAX_PAGE_BYTES, follow);
+        return new PageRequest(connection, base, connection.call(dataMember == null ? read : new Request.ReadMember(read, dataMember), Response.Page.class));
     }
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -52,6 +53,12 @@ public final class PageVerifier {
     /** Returns the entries of {@code excerpt}. The caller has verified the signatures of {@code head}. */
     public List<LogEntry> verifyEntries(CertifiedCheckpoint head, long firstIndex, @Nullable LogExcerpt excerpt)
             throws VerificationException {
+        return verifyEntries(head, firstIndex, excerpt, null);
+    }
+
+    /** Unless {@code member} is null, the excerpt has only the hashes of other members' data, and their entries get none. */
+    List<LogEntry> verifyEntries(CertifiedCheckpoint head, long firstIndex, @Nullable LogExcerpt excerpt, @Nullable Integer member)
+            throws VerificationException {
         if (excerpt == null) {
             if (firstIndex < head.checkpoint().treeSize()) {
                 throw new VerificationException("the page omits index " + firstIndex + " of tree size "
@@ -65,7 +72,8 @@ public final class PageVerifier {
             long sequence = run.start().nextSequence();
             Hash previousHash = run.start().lastLeafHash();
             for (Entry entry : run.entries()) {
-                Leaf leaf = new Leaf(run.producer(), sequence++, previousHash, Hash.compute(entry.data()), entry.key());
+                Hash entryHash = hasData(run, member) ? Hash.compute(entry.data()) : readHash(entry.data());
+                Leaf leaf = new Leaf(run.producer(), sequence++, previousHash, entryHash, entry.key());
                 previousHash = leaf.computeHash();
                 leaves.add(leaf);
                 leafHashes.write(previousHash);
@@ -87,13 +95,24 @@ public final class PageVerifier {
                         proven,
                         index,
                         leaves.get(entries.size()),
-                        entry.data(),
+                        hasData(run, member) ? entry.data() : Bytes.EMPTY,
                         header,
                         excerpt.headers(),
                         configurations));
             }
         }
         return Collections.unmodifiableList(entries);
+    }
+
+    private static boolean hasData(LogExcerpt.Run run, @Nullable Integer member) {
+        return member == null || run.producer().member() == member;
+    }
+
+    private static Hash readHash(Bytes data) throws VerificationException {
+        if (data.length() != Hash.LENGTH) {
+            throw new VerificationException("an entry of another member has " + data.length() + " bytes; expected its hash");
+        }
+        return Hash.fromBytes(data);
     }
 
     /** An entry's block is the first whose tree holds it, so the chain must start before {@code firstIndex} was added. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.BlockHeader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ public final class SegmentReader implements Closeable {
         void verify(T content) throws VerificationException;
     }
 
+    /** The unverified start of a segment. {@code header} is that of the block before it, or null for genesis. */
+    public record Start(Origin origin, @Nullable BlockHeader header) {}
+
     private SegmentReader(SegmentFile file, ReadableFile input) throws IOException {
         this.file = file;
         this.input = input;
@@ -68,6 +72,12 @@ public final class SegmentReader implements Closeable {
             input.close();
             throw e;
         }
+    }
+
+    /** Unlike {@link #open}, it reads only the first record. */
+    public static Start readStart(SegmentFile file) throws IOException {
+        SegmentStart start = SegmentStart.read(file.path());
+        return new Start(start.origin(), start.snapshot() == null ? null : start.snapshot().header());
     }
 
     public Origin getOrigin() {

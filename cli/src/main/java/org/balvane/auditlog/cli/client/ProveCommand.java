@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import org.balvane.auditlog.format.CertifiedCheckpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -73,17 +74,13 @@ public final class ProveCommand {
                             names = "--receipts",
                             required = true,
                             paramLabel = "R",
-                            description = "The receipt with the largest tree is used.")
+                            description = "Receipts, of which the largest tree is used, a .tlog-proof, or an earlier output of this command.")
                     Path receiptsFile)
             throws IOException, VerificationException, InterruptedException {
         try (LogSource source = sourceOptions.openSource()) {
-            Receipt receipt = ReceiptReader.findLargest(source, receiptsFile, shard, _ -> true);
-            if (receipt == null) {
-                throw new FormatException(receiptsFile + " has no receipt of shard " + shard);
-            }
-            Response.Head head = source.proveConsistency(receipt.certified());
-            printText(Json.format(ConsistencyFile.create(
-                    receipt.certified(), head.certified(), head.consistencyProof(), source.getConfigurations())));
+            CertifiedCheckpoint older = CheckpointReader.readNewest(source, receiptsFile, shard);
+            Response.Head head = source.proveConsistency(older);
+            printText(Json.format(ConsistencyFile.create(older, head.certified(), head.consistencyProof(), source.getConfigurations())));
         }
     }
 

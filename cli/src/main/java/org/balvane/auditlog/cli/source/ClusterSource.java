@@ -41,9 +41,22 @@ public record ClusterSource(AuditLogClient client) implements LogSource {
     public void readEntries(int shard, ReadOptions options, PageSink sink)
             throws IOException, VerificationException, InterruptedException {
         try (LogReader reader = client.read(shard, options)) {
-            for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
-                sink.accept(entries);
-            }
+            readPages(reader, sink);
+        }
+    }
+
+    @Override
+    public void readMemberEntries(int shard, ReadOptions options, int member, PageSink sink)
+            throws IOException, VerificationException, InterruptedException {
+        try (LogReader reader = client.read(shard, options)) {
+            reader.limitDataToMember(member);
+            readPages(reader, sink);
+        }
+    }
+
+    private static void readPages(LogReader reader, PageSink sink) throws IOException, VerificationException, InterruptedException {
+        for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
+            sink.accept(entries);
         }
     }
 

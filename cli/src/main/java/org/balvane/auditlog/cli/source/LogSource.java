@@ -38,6 +38,12 @@ public interface LogSource extends Closeable {
     void readEntries(int shard, ReadOptions options, PageSink sink)
             throws IOException, VerificationException, InterruptedException;
 
+    /** Like {@link #readEntries}, but may leave out the data of the entries that are not of {@code member}. Thread-safe. */
+    default void readMemberEntries(int shard, ReadOptions options, int member, PageSink sink)
+            throws IOException, VerificationException, InterruptedException {
+        readEntries(shard, options, sink);
+    }
+
     /** Returns null if the log ends before {@code index}. */
     @Nullable
     LogEntry readEntry(int shard, long index) throws IOException, VerificationException, InterruptedException;

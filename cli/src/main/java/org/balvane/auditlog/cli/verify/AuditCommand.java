@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.verify;
 
+import java.util.Map;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.audit.AuditPeriod;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -31,11 +34,20 @@ public final class AuditCommand implements Callable<Integer> {
     @Mixin
     private LogArguments arguments;
 
+    @Option(names = "--since", paramLabel = "TIME", description = "Audit only the segments with log times from this ISO 8601 time on.")
+    private @Nullable Instant since;
+
+    @Option(
+            names = "--continue",
+            paramLabel = "REPORT",
+            description = "Audit only what follows an earlier --json report, and check that the log continues from it.")
+    private @Nullable Path earlierReport;
+
     @Option(
             names = "--until",
             paramLabel = "TIME",
             description =
-                    "For the archives of a running cluster: a shard may end before the anchors logged after this ISO 8601 time.")
+                    "The end of the period of --since or --continue. Alone, it lets a shard end before the anchors logged after this time.")
     private @Nullable Instant until;
 
     @Option(
@@ -51,7 +63,14 @@ public final class AuditCommand implements Callable<Integer> {
             throw new FileAlreadyExistsException(
                     exportDirectory.resolve("genesis.json").toString());
         }
-        AuditReport report = arguments.runAudit(true, Objects.requireNonNullElse(until, Instant.MAX));
+        if (since != null && earlierReport != null) {
+            throw new FormatException("expected either --since or --continue");
+        }
+        Instant end = Objects.requireNonNullElse(until, Instant.MAX);
+        AuditPeriod period = earlierReport != null
+                ? new AuditPeriod(Instant.MIN, end, arguments.readEarlierEnds(earlierReport))
+                : since == null ? null : new AuditPeriod(since, end, Map.of());
+        AuditReport report = arguments.runAudit(true, end, period);
         if (exportDirectory != null) {
             GenesisFile.write(exportDirectory.resolve("genesis.json"), report.chain());
             for (Evidence evidence : report.evidence()) {

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.verify;
 
+import java.util.stream.Collectors;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.audit.AuditPeriod;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -78,6 +81,7 @@ final class LogArguments {
             int version,
             boolean verified,
             String genesisHash,
+            @Nullable String period,
             List<Finding> findings,
             List<String> warnings,
             long receiptCount,
@@ -87,14 +91,31 @@ final class LogArguments {
 
     record JsonEpoch(int epoch, String hash, List<String> changes) {}
 
-    AuditReport runAudit(boolean wholeCluster, Instant until) throws IOException, VerificationException {
+    /** The fields of a {@link JsonReport} that a later audit needs. */
+    record EarlierReport(int version, boolean verified, String genesisHash, List<AuditPeriod.End> shards) {}
+
+    /** Returns where the audit whose JSON report is in {@code file} ended, by shard. */
+    Map<Integer, AuditPeriod.End> readEarlierEnds(Path file) throws IOException, VerificationException {
+        ConfigurationChain chain = genesis.readChain();
+        EarlierReport earlier = Json.read(file, EarlierReport.class);
+        Json.checkVersion(earlier.version());
+        if (!earlier.genesisHash().equals(chain.getGenesisHash().toString())) {
+            throw new FormatException(file + " is of genesis " + earlier.genesisHash() + "; expected " + chain.getGenesisHash());
+        }
+        if (!earlier.verified()) {
+            throw new FormatException(file + " is of an audit that failed; expected one without findings");
+        }
+        return earlier.shards().stream().collect(Collectors.toMap(AuditPeriod.End::shard, end -> end, (first, _) -> first));
+    }
+
+    AuditReport runAudit(boolean wholeCluster, Instant until, @Nullable AuditPeriod period) throws IOException, VerificationException {
         ConfigurationChain chain = genesis.readChain();
         for (Path file : receiptFiles) {
             // Fails now instead of after hours of verification.
             Files.size(file);
         }
         SegmentInventory inventory = SegmentInventory.scan(paths);
-        AuditOptions options = new AuditOptions(receiptFiles, wholeCluster, until, allSignatures, allowPruned);
+        AuditOptions options = new AuditOptions(receiptFiles, wholeCluster, until, allSignatures, allowPruned, period);
         if (inventory.getDataDirectories().stream().map(CodedDirectory::new).noneMatch(CodedDirectory::exists)) {
             return runAudit(chain, inventory, options, _ -> List.of());
         }
@@ -151,6 +172,7 @@ final class LogArguments {
                 Domain.FORMAT_VERSION,
                 report.findings().isEmpty(),
                 chain.getGenesisHash().toString(),
+                report.period() == null ? null : ReportText.describePeriod(report.period()),
                 report.findings(),
                 report.warnings(),
                 report.receiptCount(),

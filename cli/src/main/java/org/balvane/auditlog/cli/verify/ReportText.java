@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.verify;
 
+import org.balvane.auditlog.audit.AuditPeriod;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -51,6 +52,10 @@ final class ReportText {
     private static void appendShard(List<String> lines, ShardReport shard) {
         lines.add("  height " + shard.height() + ", epoch " + shard.epoch() + ", log time "
                 + Instant.ofEpochMilli(shard.timeMillis()) + ", " + shard.segmentCount() + " segments");
+        if (shard.sinceHash() != null) {
+            lines.add("  the previous period must end at checkpoint " + shard.sinceHash());
+            lines.add("  this period ends at checkpoint " + shard.checkpointHash());
+        }
         lines.add("  anchors: other shards confirm the first " + shard.anchoredSize() + " entries");
         lines.add("  producers: " + shard.producers().size()
                 + (shard.complete() ? ", each sequence complete and in order" : ", completeness not proved"));
@@ -95,12 +100,18 @@ final class ReportText {
         return String.join("\n", lines) + "\n";
     }
 
+    static String describePeriod(AuditPeriod period) {
+        return (period.since().equals(Instant.MIN) ? "after the earlier audit" : "since log time " + period.since())
+                + (period.until().equals(Instant.MAX) ? "" : " until log time " + period.until());
+    }
+
     private static String describeScope(AuditReport report) {
         String omitted = report.shards().stream()
                 .filter(shard -> !shard.complete())
                 .map(shard -> "shard " + shard.shard() + " before index " + shard.firstIndex())
                 .collect(Collectors.joining(", "));
-        String log = omitted.isEmpty() ? "the log" : "the log, except " + omitted + ",";
+        String log = "the log" + (report.period() == null ? "" : " " + describePeriod(report.period()))
+                + (omitted.isEmpty() ? "" : ", except " + omitted + ",");
         if (report.receiptCount() == 0) {
             return log + " verifies; only later receipts can show that its tail is not cut";
         }

@@ -55,7 +55,7 @@ public final class VerifyCommand {
     @Command(name = "log", description = "Checks a data directory or an archive, and names the first bad position.")
     void verifyLog(@Mixin LogArguments arguments) throws IOException, VerificationException {
         arguments.printReport(
-                arguments.runAudit(false, Instant.MAX),
+                arguments.runAudit(false, Instant.MAX, null),
                 ReportText::formatSummary,
                 spec.commandLine().getOut());
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -237,13 +238,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
                                         .skip(skipCount)
                                         .limit(Response.ProducerList.MAX_COUNT)
                                         .toList())));
-            case Request.Read read ->
-                gate.admit(
-                        session,
-                        requestId,
-                        read.freshness(),
-                        read.awaitEntries() ? read.firstIndex() + 1 : 0,
-                        checkpoint -> pages.serve(session, requestId, read, checkpoint));
+            case Request.Read read -> servePage(session, requestId, read, null);
+            case Request.ReadMember(Request.Read read, int member) -> servePage(session, requestId, read, member);
             case Request.GetCheckpoint(Freshness freshness) ->
                 serveProof(
                         session,
@@ -314,6 +310,15 @@ public final class ClientService implements Acceptor, AutoCloseable {
         }
         return producers.computeIfAbsent(session, _ -> new BundleAdmission(context, session, producer));
     }
+
+    private void servePage(ClientSession session, long requestId, Request.Read read, @Nullable Integer member) {
+gate.admit(
+                        session,
+                        requestId,
+                        read.freshness(),
+                        read.awaitEntries() ? read.firstIndex() + 1 : 0,
+                        checkpoint -> pages.serve(session, requestId, read, member, checkpoint));
+}
 
     private void serveProof(
             ClientSession session,

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -43,7 +45,7 @@ final class PageServer {
 
     private static final long SEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    private record PageRequest(long requestId, Request.Read read, CertifiedHeader checkpoint) {}
+    private record PageRequest(long requestId, Request.Read read, @Nullable Integer member, CertifiedHeader checkpoint) {}
 
     private static final class Reader {
         final Object owner;
@@ -90,10 +92,10 @@ final class PageServer {
         this.codedBuilds = new WorkQueue(loop, host.codedReadExecutor(), ServiceHost.CODED_READ_COUNT);
     }
 
-    void serve(ClientSession session, long requestId, Request.Read read, CertifiedHeader checkpoint) {
+    void serve(ClientSession session, long requestId, Request.Read read, @Nullable Integer member, CertifiedHeader checkpoint) {
         Reader reader = readers.computeIfAbsent(
                 session, _ -> new Reader(session.getPeer().getLimitKey()));
-        reader.requests.addLast(new PageRequest(requestId, read, checkpoint));
+        reader.requests.addLast(new PageRequest(requestId, read, member, checkpoint));
         advanceReader(session, reader);
     }
 
@@ -176,15 +178,19 @@ final class PageServer {
                         session,
                         () -> session.encode(
                                 request.requestId(),
-                                PageBuilder.buildPage(
+                                limitData(PageBuilder.buildPage(
                                         history,
                                         currentBuffer,
                                         request.checkpoint(),
                                         read.freshness().knownTreeSize(),
                                         read.firstIndex(),
-                                        maxBytes)),
+                                        maxBytes), request.member())),
                         frame -> sendPage(session, reader, frame),
                         refusal -> sendPage(session, reader, session.encode(request.requestId(), refusal)));
+    }
+
+    private static Response.Page limitData(Response.Page page, @Nullable Integer member) {
+        return member == null || page.excerpt() == null ? page : new Response.Page(page.head(), page.excerpt().hashOtherMembers(member));
     }
 
     private void sendPage(ClientSession session, Reader reader, Bytes frame) {

@@ -59,6 +59,20 @@ public record LogExcerpt(List<Run> runs, RangeProof proof, CertifiedRange header
         return runs.stream().mapToInt(run -> run.entries().size()).sum();
     }
 
+    /** Returns the excerpt that answers {@link Request.ReadMember}. */
+    public LogExcerpt hashOtherMembers(int member) {
+        return new LogExcerpt(
+                runs.stream()
+                        .map(run -> run.producer().member() == member
+                                ? run
+                                : new Run(run.producer(), run.start(), run.entries().stream()
+                                        .map(entry -> new Entry(entry.key(), Hash.compute(entry.data()).toBytes()))
+                                        .toList()))
+                        .toList(),
+                proof,
+                headers);
+    }
+
     int estimateLength() {
         int length = MAX_PROOF_AND_SIGNATURE_BYTES + (headers.ancestors().size() + 1) * MAX_HEADER_BYTES;
         for (Run run : runs) {

@@ -25,11 +25,8 @@ public sealed interface Request extends Encodable {
                     Append.class,
                     decoder -> new Append(ClientCertificate.readFrom(decoder), Bundle.readFrom(decoder)))
             .register(2, GetProducerState.class, decoder -> new GetProducerState(ProducerId.readFrom(decoder)))
-            .register(
-                    3,
-                    Read.class,
-                    decoder -> new Read(
-                            Freshness.readFrom(decoder), decoder.readU64(), decoder.readU32(), decoder.readBoolean()))
+            .register(3, Read.class, Read::readFrom)
+.register(50, ReadMember.class, decoder -> new ReadMember(Read.readFrom(decoder), decoder.readU16()))
             .register(4, GetCheckpoint.class, decoder -> new GetCheckpoint(Freshness.readFrom(decoder)))
             .register(
                     5,
@@ -147,9 +144,21 @@ public sealed interface Request extends Encodable {
      * @param awaitEntries whether the node waits up to two seconds for an entry before it answers with an empty page
      */
     record Read(Freshness freshness, long firstIndex, int maxBytes, boolean awaitEntries) implements Request {
+        static Read readFrom(Decoder decoder) {
+            return new Read(Freshness.readFrom(decoder), decoder.readU64(), decoder.readU32(), decoder.readBoolean());
+        }
+
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(freshness).writeI64(firstIndex).writeU32(maxBytes).writeBoolean(awaitEntries);
+        }
+    }
+
+    /** Asks for the page of {@code read}, with the SHA-256 in place of the data of each entry that is not of {@code member}. */
+    record ReadMember(Read read, int member) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(read).writeU16(member);
         }
     }
 

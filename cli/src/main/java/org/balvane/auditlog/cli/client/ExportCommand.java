@@ -1,0 +1,180 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ErrorHandler;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.source.ClusterSource;
+import org.balvane.auditlog.cli.source.LogSource;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.UnavailableException;
+import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "export",
+        description = "Prints one member's verified entries of all shards as JSON Lines, and continues where its cursor file says.")
+public final class ExportCommand implements Callable<Integer> {
+    private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private SourceOptions sourceOptions;
+
+    @Option(names = "--cursor", required = true, paramLabel = "FILE", description = "The position in each shard. The first run creates it.")
+    private Path cursorFile;
+
+    @Option(names = "--follow", description = "Keep printing new entries, and wait out outages.")
+    private boolean follow;
+
+    @Option(names = "--member", paramLabel = "M", description = "The member's number (default: that of the cursor or the client).")
+    private @Nullable Integer member;
+
+    @Option(
+            names = "--skip-to",
+            paramLabel = "S=I",
+            showDefaultValue = Help.Visibility.NEVER,
+            description = "Leave out the entries of shard S before index I, such as expired ones. Repeatable.")
+    private Map<Integer, Long> firstIndexes = Map.of();
+
+    @Override
+    public Integer call() throws IOException, VerificationException, InterruptedException, ExecutionException {
+        try (LogSource source = sourceOptions.openSource();
+                FileChannel lock = FileChannel.open(Path.of(cursorFile + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new CommandException(ExitCode.UNAVAILABLE, "another export uses " + cursorFile);
+            }
+            KeyRing keys = sourceOptions.openKeys(source);
+            try (ExportOutput output = new ExportOutput(cursorFile, loadCursor(source))) {
+                Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(output)));
+                exportShards(source, keys, output);
+            }
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private ExportCursor loadCursor(LogSource source) throws IOException, VerificationException, InterruptedException {
+        ExportCursor cursor = Files.exists(cursorFile)
+                ? ExportCursor.read(cursorFile, source.getConfigurations())
+                : ExportCursor.createStart(source.fetchConfigurations(0, Integer.MAX_VALUE), selectMember(source));
+        if (member != null && member != cursor.member()) {
+            throw new FormatException("--member is " + member + ", but " + cursorFile + " is of member " + cursor.member());
+        }
+        for (Map.Entry<Integer, Long> first : firstIndexes.entrySet()) {
+            int shard = FormatException.checkRange("the shard of --skip-to", first.getKey(), 0, cursor.nextIndexes().size() - 1);
+            cursor = cursor.withNextIndex(shard, Math.max(cursor.nextIndexes().get(shard), ReadOptions.from(first.getValue()).firstIndex()));
+        }
+        return cursor;
+    }
+
+    private int selectMember(LogSource source) {
+        if (member != null) {
+            return member;
+        }
+        if (source instanceof ClusterSource cluster && !(cluster.client().getConfig().getIdentity() instanceof Identity.Auditor)) {
+            return cluster.client().getConfig().getHomeMember();
+        }
+        throw new FormatException("expected --member, since a new cursor for an archive or an auditor has no default");
+    }
+
+    /** Without {@code --follow}, a shard that fails lets the others finish. */
+    private void exportShards(LogSource source, KeyRing keys, ExportOutput output) throws IOException, InterruptedException, ExecutionException {
+        ExecutorCompletionService<Integer> tasks = new ExecutorCompletionService<>(Thread::startVirtualThread);
+        int shardCount = output.getCursor().nextIndexes().size();
+        for (int index = 0; index < shardCount; index++) {
+            int shard = index;
+            var _ = tasks.submit(() -> exportShard(source, keys, output, shard));
+        }
+        List<Future<Integer>> finished = new ArrayList<>();
+        while (finished.size() < (follow ? 1 : shardCount)) {
+            Future<Integer> task = tasks.poll(SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            if (task != null) {
+                finished.add(task);
+            }
+            output.saveCursor();
+        }
+        for (Future<Integer> task : finished) {
+            task.get();
+        }
+    }
+
+    private int exportShard(LogSource source, KeyRing keys, ExportOutput output, int shard) throws IOException, VerificationException, InterruptedException {
+        while (true) {
+            ExportCursor cursor = output.getCursor();
+            try {
+                source.readMemberEntries(
+                        shard,
+                        new ReadOptions(cursor.nextIndexes().get(shard), follow, null, null),
+                        cursor.member(),
+                        page -> {
+                            List<LogEntry> entries = page.stream()
+                                    .filter(entry -> entry.getLeaf().producer().member() == cursor.member()
+                                            && entry.getMetadata().memberName().equals(cursor.memberName()))
+                                    .toList();
+                            output.printEntries(shard, entries, loadOpener(keys, entries), page.getLast().getIndex() + 1);
+                        });
+                return shard;
+            } catch (UnavailableException e) {
+                if (!follow) {
+                    throw e;
+                }
+                printWarning("shard " + shard + ": " + e.getMessage() + "; retrying");
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Reads the identities again for each page, so that a feed follows their rotation. Without any, it would pass on only ciphertext. */
+    private static Opener loadOpener(KeyRing keys, List<LogEntry> entries) throws IOException {
+        if (entries.stream().noneMatch(entry -> Entry.isSealed(entry.getData()))) {
+            return Opener.EMPTY;
+        }
+        for (SealingDirectory directory : keys.directories()) {
+            if (directory.hasIdentity()) {
+                return keys.createOpener();
+            }
+        }
+        throw new FormatException("the member's entries are sealed; expected an identity in the client's or a --sealing-directory");
+    }
+
+    private void closeOnSignal(ExportOutput output) {
+        try {
+            output.close();
+        } catch (IOException e) {
+            printWarning("cannot save the cursor: " + ErrorHandler.describe(e));
+        }
+    }
+
+    private void printWarning(String text) {
+        spec.commandLine().getErr().println("warning: " + text);
+    }
+}
