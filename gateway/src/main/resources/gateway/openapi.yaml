@@ -302,6 +302,16 @@ paths:
           content:
             text/html:
               schema: {type: string}
+  /accounting:
+    get:
+      operationId: showAccountingForm
+      summary: Returns the privacy officer's search page. Needs the permission read.
+      responses:
+        "200":
+          description: The page.
+          content:
+            text/html:
+              schema: {type: string}
   /metrics:
     get:
       operationId: showMetrics

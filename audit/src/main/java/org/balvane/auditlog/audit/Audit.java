@@ -1,6 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +32,7 @@ import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies segments in parallel, each by itself, and then against each other, the anchors and the receipts. */
 public final class Audit implements Closeable {
@@ -184,13 +184,20 @@ public final class Audit implements Closeable {
     }
 
     private void addPeriod(
-            ConfigurationChain genesis, SegmentInventory inventory, AuditPeriod period, Rebuilder rebuilder, LongConsumer onProgress)
+            ConfigurationChain genesis,
+            SegmentInventory inventory,
+            AuditPeriod period,
+            Rebuilder rebuilder,
+            LongConsumer onProgress)
             throws IOException {
         List<SegmentFile> files = new ArrayList<>(inventory.getFiles());
         files.addAll(rebuilder.rebuildSegments(inventory.getDataDirectories()));
         selection = new PeriodSelection(files, period);
         List<SegmentFile> selected = selection.getFiles();
-        onProgress.accept(Math.max(0, inventory.getByteCount() - selected.stream().mapToLong(SegmentFile::syncedLength).sum()));
+        onProgress.accept(Math.max(
+                0,
+                inventory.getByteCount()
+                        - selected.stream().mapToLong(SegmentFile::syncedLength).sum()));
         addSegments(genesis, selected, onProgress);
     }
 
@@ -278,7 +285,13 @@ public final class Audit implements Closeable {
     private ShardAudit getShard(int shard) throws IOException {
         ShardAudit audit = shards.get(shard);
         if (audit == null) {
-            audit = new ShardAudit(chain, shard, options.until(), options.period() == null || selection == null ? null : new PeriodBounds(options.period(), shard, selection.findLaterIndex(shard)));
+            audit = new ShardAudit(
+                    chain,
+                    shard,
+                    options.until(),
+                    options.period() == null || selection == null
+                            ? null
+                            : new PeriodBounds(options.period(), shard, selection.findLaterIndex(shard)));
             shards.put(shard, audit);
         }
         return audit;
@@ -368,7 +381,7 @@ public final class Audit implements Closeable {
                 receiptsInLog,
                 chain,
                 evidence.stream().distinct().toList(),
-options.period());
+                options.period());
     }
 
     private void addFinding(Finding finding) {
@@ -381,7 +394,9 @@ options.period());
 
     private void addWarnings(ShardReport report, ShardAudit audit) {
         audit.findEarlyEnd().ifPresent(warnings::add);
-        if (audit.getClaimedSize() > report.size() && !audit.excludesLaterBlocks() && !options.until().equals(Instant.MAX)) {
+        if (audit.getClaimedSize() > report.size()
+                && !audit.excludesLaterBlocks()
+                && !options.until().equals(Instant.MAX)) {
             warnings.add("shard " + report.shard() + " ends at size " + report.size() + ", but an anchor gives it size "
                     + audit.getClaimedSize() + ": the later entries were not audited");
         }

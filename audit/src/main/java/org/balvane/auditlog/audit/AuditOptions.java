@@ -1,9 +1,9 @@
 package org.balvane.auditlog.audit;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an {@link Audit} requires beyond one unbroken chain per shard found.
@@ -16,8 +16,14 @@ import java.util.List;
  * @param period null for the whole log
  */
 public record AuditOptions(
-        List<Path> receiptFiles, boolean wholeCluster, Instant until, boolean allSignatures, boolean allowPruned, @Nullable AuditPeriod period) {
-    public AuditOptions(List<Path> receiptFiles, boolean wholeCluster, Instant until, boolean allSignatures, boolean allowPruned) {
+        List<Path> receiptFiles,
+        boolean wholeCluster,
+        Instant until,
+        boolean allSignatures,
+        boolean allowPruned,
+        @Nullable AuditPeriod period) {
+    public AuditOptions(
+            List<Path> receiptFiles, boolean wholeCluster, Instant until, boolean allSignatures, boolean allowPruned) {
         this(receiptFiles, wholeCluster, until, allSignatures, allowPruned, null);
     }
 }

@@ -24,7 +24,9 @@ public record AuditPeriod(Instant since, Instant until, Map<Integer, End> earlie
     boolean isBeforeStart(BlockHeader header) {
         End earlier = earlierEnds.get(header.origin().shard());
         return header.height() == 0
-                || (earlier != null ? header.height() < earlier.height() : getTime(header).isBefore(since));
+                || (earlier != null
+                        ? header.height() < earlier.height()
+                        : getTime(header).isBefore(since));
     }
 
     boolean isAfterEnd(BlockHeader header) {

@@ -1,9 +1,9 @@
 package org.balvane.auditlog.audit;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of an {@link Audit}. The log verifies if and only if {@code findings} is empty.
@@ -23,4 +23,4 @@ public record AuditReport(
         boolean receiptsInLog,
         ConfigurationChain chain,
         List<Evidence> evidence,
-@Nullable AuditPeriod period) {}
+        @Nullable AuditPeriod period) {}

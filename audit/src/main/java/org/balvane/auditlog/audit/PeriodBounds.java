@@ -36,7 +36,9 @@ final class PeriodBounds {
 
     @Nullable
     String findSinceHash() {
-        return overlapEnd == null ? null : VerifiedSegment.computeDigest(overlapEnd).toString();
+        return overlapEnd == null
+                ? null
+                : VerifiedSegment.computeDigest(overlapEnd).toString();
     }
 
     /** Returns whether the blocks after {@code tail} were left out on purpose. */
@@ -48,13 +50,16 @@ final class PeriodBounds {
         return laterIndex == null || period.isAfterEnd(tail)
                 ? Optional.empty()
                 : Optional.of(createFinding(
-                        Finding.Kind.MISSING_SEGMENT, tail, "no segment holds the last blocks of the period, before index " + laterIndex));
+                        Finding.Kind.MISSING_SEGMENT,
+                        tail,
+                        "no segment holds the last blocks of the period, before index " + laterIndex));
     }
 
     Optional<String> findEarlyEnd(BlockHeader tail) {
         return laterIndex != null || period.until().equals(Instant.MAX) || period.isAfterEnd(tail)
                 ? Optional.empty()
-                : Optional.of("shard " + shard + " ends at log time " + Instant.ofEpochMilli(tail.summary().timeMillis()) + ", before the end of the period");
+                : Optional.of("shard " + shard + " ends at log time "
+                        + Instant.ofEpochMilli(tail.summary().timeMillis()) + ", before the end of the period");
     }
 
     /** Compares the log with the end of an earlier audit. */
@@ -65,7 +70,10 @@ final class PeriodBounds {
         }
         if (earlier.height() > tail.height()) {
             return Optional.of(createFinding(
-                    Finding.Kind.CUT_TAIL, tail, "the log ends at height " + tail.height() + ", but the earlier audit verified height " + earlier.height()));
+                    Finding.Kind.CUT_TAIL,
+                    tail,
+                    "the log ends at height " + tail.height() + ", but the earlier audit verified height "
+                            + earlier.height()));
         }
         CheckpointTable.Row row = table.findRow(earlier.height());
         return row != null && row.digest().toString().equals(earlier.checkpointHash())

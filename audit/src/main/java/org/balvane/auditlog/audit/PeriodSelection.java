@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeriodSelection {
     /** {@code start} is null for a shard's first segment, and {@code shard} is -1 if the file is unreadable. */
-    private record Candidate(SegmentFile file, int shard, @Nullable BlockHeader start) {}
+    private record Candidate(
+            SegmentFile file, int shard, @Nullable BlockHeader start) {}
 
     private final List<SegmentFile> files = new ArrayList<>();
     private final Map<Integer, Long> laterSizes = new HashMap<>();
@@ -38,7 +39,8 @@ final class PeriodSelection {
             SegmentFile file = candidate.file();
             if (candidate.start() != null && period.isAfterEnd(candidate.start())) {
                 laterSizes.merge(candidate.shard(), candidate.start().treeSize(), Math::min);
-            } else if (file.range() == null || file.range().lastHeight() > startHeights.getOrDefault(candidate.shard(), 0L)) {
+            } else if (file.range() == null
+                    || file.range().lastHeight() > startHeights.getOrDefault(candidate.shard(), 0L)) {
                 files.add(file);
             }
         }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import java.util.Optional;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;

@@ -45,7 +45,8 @@ class PeriodAuditTest {
     void verifiesOnlyThePeriodAndAcceptsReceiptsOutsideIt() throws Exception {
         Files.delete(findSegment(10).path());
         Files.delete(findSegment(80).path());
-        Path receipts = TestLogs.writeReceipts(directory.resolve("receipts"), TestLogs.createReceipts(chain), cluster.chain);
+        Path receipts =
+                TestLogs.writeReceipts(directory.resolve("receipts"), TestLogs.createReceipts(chain), cluster.chain);
 
         AuditReport report = runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT), receipts);
 
@@ -53,7 +54,10 @@ class PeriodAuditTest {
         assertThat(report.receiptsInLog()).isFalse();
         ShardReport shard = report.shards().getFirst();
         assertThat(shard.complete()).isFalse();
-        assertThat(shard.firstIndex()).isBetween(chain.getBlock(20).getFirstIndex(), chain.getBlock(FIRST_HEIGHT).getFirstIndex());
+        assertThat(shard.firstIndex())
+                .isBetween(
+                        chain.getBlock(20).getFirstIndex(),
+                        chain.getBlock(FIRST_HEIGHT).getFirstIndex());
         assertThat(shard.height()).isBetween(END_HEIGHT - 1, 70L);
     }
 
@@ -62,28 +66,37 @@ class PeriodAuditTest {
     void findsAMissingSegmentAnywhereInThePeriod(long height) throws Exception {
         Files.delete(findSegment(height).path());
 
-        assertThat(runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT)).findings()).extracting(Finding::kind).containsExactly(Kind.MISSING_SEGMENT);
+        assertThat(runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT)).findings())
+                .extracting(Finding::kind)
+                .containsExactly(Kind.MISSING_SEGMENT);
     }
 
     @Test
     void findsAnAlteredEntry() throws Exception {
         long height = chain.getBlock(45).payload().bundles().isEmpty() ? 46 : 45;
-        SegmentEditor.editEntries(findSegment(height).path(), height, entries -> entries.set(0, new Entry(entries.getFirst().key(), Bytes.fromUtf8("altered"))));
+        SegmentEditor.editEntries(
+                findSegment(height).path(),
+                height,
+                entries -> entries.set(0, new Entry(entries.getFirst().key(), Bytes.fromUtf8("altered"))));
 
-        assertThat(runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT)).findings()).extracting(Finding::kind).containsExactly(Kind.INVALID_SEGMENT);
+        assertThat(runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT)).findings())
+                .extracting(Finding::kind)
+                .containsExactly(Kind.INVALID_SEGMENT);
     }
 
     @Test
     void adjacentPeriodsShareAHash() throws Exception {
         ShardReport first = runAudit(createPeriod(10, FIRST_HEIGHT)).shards().getFirst();
-        ShardReport second = runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT)).shards().getFirst();
+        ShardReport second =
+                runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT)).shards().getFirst();
 
         assertThat(second.sinceHash()).isEqualTo(first.checkpointHash());
     }
 
     @Test
     void aPeriodBeyondTheLogIsAWarning() throws Exception {
-        AuditReport report = runAudit(new AuditPeriod(getTime(END_HEIGHT), getTime(END_HEIGHT).plusSeconds(3600), Map.of()));
+        AuditReport report = runAudit(
+                new AuditPeriod(getTime(END_HEIGHT), getTime(END_HEIGHT).plusSeconds(3600), Map.of()));
 
         assertThat(report.findings()).isEmpty();
         assertThat(report.warnings()).singleElement().asString().contains("before the end of the period");
@@ -117,7 +130,10 @@ class PeriodAuditTest {
 
     private static AuditPeriod continueFrom(AuditReport report) {
         ShardReport shard = report.shards().getFirst();
-        return new AuditPeriod(Instant.MIN, Instant.MAX, Map.of(0, new AuditPeriod.End(0, shard.height(), shard.size(), shard.checkpointHash())));
+        return new AuditPeriod(
+                Instant.MIN,
+                Instant.MAX,
+                Map.of(0, new AuditPeriod.End(0, shard.height(), shard.size(), shard.checkpointHash())));
     }
 
     private AuditPeriod createPeriod(long firstHeight, long endHeight) {
@@ -129,7 +145,10 @@ class PeriodAuditTest {
     }
 
     private SegmentFile findSegment(long height) throws IOException {
-        return SegmentFiles.list(log).stream().filter(file -> file.firstHeight() <= height).toList().getLast();
+        return SegmentFiles.list(log).stream()
+                .filter(file -> file.firstHeight() <= height)
+                .toList()
+                .getLast();
     }
 
     private AuditReport runAudit(AuditPeriod period, Path... receiptFiles) throws Exception {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli;
 
-import org.balvane.auditlog.cli.client.ExportCommand;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +13,7 @@ import org.balvane.auditlog.cli.archive.ExpireCommand;
 import org.balvane.auditlog.cli.archive.PruneCommand;
 import org.balvane.auditlog.cli.bench.BenchCommand;
 import org.balvane.auditlog.cli.client.EvidenceCommand;
+import org.balvane.auditlog.cli.client.ExportCommand;
 import org.balvane.auditlog.cli.client.LibraryPreloader;
 import org.balvane.auditlog.cli.client.LookupCommand;
 import org.balvane.auditlog.cli.client.ProveCommand;

@@ -164,8 +164,12 @@ public final class LogReader implements AutoCloseable {
     private PageRequest requestPage(
             NodeConnection connection, @Nullable CertifiedCheckpoint base, boolean confirm, long firstIndex) {
         Freshness freshness = new Freshness(VerifiedState.getTreeSize(base), confirm);
-        Request.Read read = new Request.Read(
-                                freshness, firstIndex, firstIndex + 1 == endIndex ? 0 : MAX_PAGE_BYTES, follow);
-        return new PageRequest(connection, base, connection.call(dataMember == null ? read : new Request.ReadMember(read, dataMember), Response.Page.class));
+        Request.Read read =
+                new Request.Read(freshness, firstIndex, firstIndex + 1 == endIndex ? 0 : MAX_PAGE_BYTES, follow);
+        return new PageRequest(
+                connection,
+                base,
+                connection.call(
+                        dataMember == null ? read : new Request.ReadMember(read, dataMember), Response.Page.class));
     }
 }

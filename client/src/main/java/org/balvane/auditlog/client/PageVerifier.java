@@ -1,12 +1,12 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Checkpoint;
@@ -57,7 +57,8 @@ public final class PageVerifier {
     }
 
     /** Unless {@code member} is null, the excerpt has only the hashes of other members' data, and their entries get none. */
-    List<LogEntry> verifyEntries(CertifiedCheckpoint head, long firstIndex, @Nullable LogExcerpt excerpt, @Nullable Integer member)
+    List<LogEntry> verifyEntries(
+            CertifiedCheckpoint head, long firstIndex, @Nullable LogExcerpt excerpt, @Nullable Integer member)
             throws VerificationException {
         if (excerpt == null) {
             if (firstIndex < head.checkpoint().treeSize()) {
@@ -110,7 +111,8 @@ public final class PageVerifier {
 
     private static Hash readHash(Bytes data) throws VerificationException {
         if (data.length() != Hash.LENGTH) {
-            throw new VerificationException("an entry of another member has " + data.length() + " bytes; expected its hash");
+            throw new VerificationException(
+                    "an entry of another member has " + data.length() + " bytes; expected its hash");
         }
         return Hash.fromBytes(data);
     }

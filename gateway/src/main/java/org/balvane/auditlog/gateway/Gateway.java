@@ -16,6 +16,7 @@ import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.http.AccessLog;
+import org.balvane.auditlog.gateway.http.AccountingPage;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
 import org.balvane.auditlog.gateway.http.Appender;
 import org.balvane.auditlog.gateway.http.DisclosureWriter;
@@ -133,12 +134,14 @@ public final class Gateway {
         // A read at the standby must not take over the stream of requests.
         AccessLog accessLog =
                 new AccessLog(files, settings.failover() == GatewaySettings.Failover.NONE ? requestSpool : sourceSpool);
+        Searches searches = new Searches(client, accessLog);
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(
                         appender, receiptWriter, new DisclosureWriter(client, receiptWriter, files.sealer())),
                 new ReadEndpoints(client, receipts, receiptWriter, accessLog),
-                new FhirSearch(new Searches(client, accessLog), settings.http().useTls()),
+                new FhirSearch(searches, settings.http().useTls()),
+                new AccountingPage(searches, client, receiptWriter),
                 new MonitoringEndpoints(
                         List.of(requestSpool, sourceSpool),
                         appender,

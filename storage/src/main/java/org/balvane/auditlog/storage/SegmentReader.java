@@ -1,6 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.BlockHeader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Decoder;
@@ -77,7 +77,9 @@ public final class SegmentReader implements Closeable {
     /** Unlike {@link #open}, it reads only the first record. */
     public static Start readStart(SegmentFile file) throws IOException {
         SegmentStart start = SegmentStart.read(file.path());
-        return new Start(start.origin(), start.snapshot() == null ? null : start.snapshot().header());
+        return new Start(
+                start.origin(),
+                start.snapshot() == null ? null : start.snapshot().header());
     }
 
     public Origin getOrigin() {

@@ -40,7 +40,8 @@ final class CheckpointReader {
     }
 
     /** Returns null if {@code file} starts like neither kind of proof. */
-    private static @Nullable CertifiedCheckpoint readProof(LogSource source, Path file) throws IOException, VerificationException {
+    private static @Nullable CertifiedCheckpoint readProof(LogSource source, Path file)
+            throws IOException, VerificationException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
             if (TlogProof.detectFormat(input)) {
                 String text = TextFiles.read(file).toUtf8();
@@ -55,6 +56,7 @@ final class CheckpointReader {
         }
         ConsistencyFile proof = Json.read(file, ConsistencyFile.class);
         proof.verify(source.getConfigurations());
-        return SignedNote.parse(proof.newCheckpoint(), SignedNote.extendChain(proof.newCheckpoint(), source.getConfigurations()));
+        return SignedNote.parse(
+                proof.newCheckpoint(), SignedNote.extendChain(proof.newCheckpoint(), source.getConfigurations()));
     }
 }

@@ -39,7 +39,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "export",
-        description = "Prints one member's verified entries of all shards as JSON Lines, and continues where its cursor file says.")
+        description =
+                "Prints one member's verified entries of all shards as JSON Lines, and continues where its cursor file says.")
 public final class ExportCommand implements Callable<Integer> {
     private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -50,13 +51,20 @@ public final class ExportCommand implements Callable<Integer> {
     @Mixin
     private SourceOptions sourceOptions;
 
-    @Option(names = "--cursor", required = true, paramLabel = "FILE", description = "The position in each shard. The first run creates it.")
+    @Option(
+            names = "--cursor",
+            required = true,
+            paramLabel = "FILE",
+            description = "The position in each shard. The first run creates it.")
     private Path cursorFile;
 
     @Option(names = "--follow", description = "Keep printing new entries, and wait out outages.")
     private boolean follow;
 
-    @Option(names = "--member", paramLabel = "M", description = "The member's number (default: that of the cursor or the client).")
+    @Option(
+            names = "--member",
+            paramLabel = "M",
+            description = "The member's number (default: that of the cursor or the client).")
     private @Nullable Integer member;
 
     @Option(
@@ -69,7 +77,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException, ExecutionException {
         try (LogSource source = sourceOptions.openSource();
-                FileChannel lock = FileChannel.open(Path.of(cursorFile + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                FileChannel lock = FileChannel.open(
+                        Path.of(cursorFile + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new CommandException(ExitCode.UNAVAILABLE, "another export uses " + cursorFile);
             }
@@ -87,11 +96,20 @@ public final class ExportCommand implements Callable<Integer> {
                 ? ExportCursor.read(cursorFile, source.getConfigurations())
                 : ExportCursor.createStart(source.fetchConfigurations(0, Integer.MAX_VALUE), selectMember(source));
         if (member != null && member != cursor.member()) {
-            throw new FormatException("--member is " + member + ", but " + cursorFile + " is of member " + cursor.member());
+            throw new FormatException(
+                    "--member is " + member + ", but " + cursorFile + " is of member " + cursor.member());
         }
         for (Map.Entry<Integer, Long> first : firstIndexes.entrySet()) {
-            int shard = FormatException.checkRange("the shard of --skip-to", first.getKey(), 0, cursor.nextIndexes().size() - 1);
-            cursor = cursor.withNextIndex(shard, Math.max(cursor.nextIndexes().get(shard), ReadOptions.from(first.getValue()).firstIndex()));
+            int shard = FormatException.checkRange(
+                    "the shard of --skip-to",
+                    first.getKey(),
+                    0,
+                    cursor.nextIndexes().size() - 1);
+            cursor = cursor.withNextIndex(
+                    shard,
+                    Math.max(
+                            cursor.nextIndexes().get(shard),
+                            ReadOptions.from(first.getValue()).firstIndex()));
         }
         return cursor;
     }
@@ -100,14 +118,16 @@ public final class ExportCommand implements Callable<Integer> {
         if (member != null) {
             return member;
         }
-        if (source instanceof ClusterSource cluster && !(cluster.client().getConfig().getIdentity() instanceof Identity.Auditor)) {
+        if (source instanceof ClusterSource cluster
+                && !(cluster.client().getConfig().getIdentity() instanceof Identity.Auditor)) {
             return cluster.client().getConfig().getHomeMember();
         }
         throw new FormatException("expected --member, since a new cursor for an archive or an auditor has no default");
     }
 
     /** Without {@code --follow}, a shard that fails lets the others finish. */
-    private void exportShards(LogSource source, KeyRing keys, ExportOutput output) throws IOException, InterruptedException, ExecutionException {
+    private void exportShards(LogSource source, KeyRing keys, ExportOutput output)
+            throws IOException, InterruptedException, ExecutionException {
         ExecutorCompletionService<Integer> tasks = new ExecutorCompletionService<>(Thread::startVirtualThread);
         int shardCount = output.getCursor().nextIndexes().size();
         for (int index = 0; index < shardCount; index++) {
@@ -127,7 +147,8 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private int exportShard(LogSource source, KeyRing keys, ExportOutput output, int shard) throws IOException, VerificationException, InterruptedException {
+    private int exportShard(LogSource source, KeyRing keys, ExportOutput output, int shard)
+            throws IOException, VerificationException, InterruptedException {
         while (true) {
             ExportCursor cursor = output.getCursor();
             try {
@@ -140,7 +161,11 @@ public final class ExportCommand implements Callable<Integer> {
                                     .filter(entry -> entry.getLeaf().producer().member() == cursor.member()
                                             && entry.getMetadata().memberName().equals(cursor.memberName()))
                                     .toList();
-                            output.printEntries(shard, entries, loadOpener(keys, entries), page.getLast().getIndex() + 1);
+                            output.printEntries(
+                                    shard,
+                                    entries,
+                                    loadOpener(keys, entries),
+                                    page.getLast().getIndex() + 1);
                         });
                 return shard;
             } catch (UnavailableException e) {
@@ -163,7 +188,8 @@ public final class ExportCommand implements Callable<Integer> {
                 return keys.createOpener();
             }
         }
-        throw new FormatException("the member's entries are sealed; expected an identity in the client's or a --sealing-directory");
+        throw new FormatException(
+                "the member's entries are sealed; expected an identity in the client's or a --sealing-directory");
     }
 
     private void closeOnSignal(ExportOutput output) {

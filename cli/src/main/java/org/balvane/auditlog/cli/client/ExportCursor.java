@@ -18,7 +18,8 @@ import org.balvane.auditlog.format.json.Json;
  */
 record ExportCursor(int version, String genesisHash, int member, String memberName, List<Long> nextIndexes) {
     static ExportCursor createStart(ConfigurationChain chain, int member) {
-        FormatException.checkRange("--member", member, 0, chain.getNewest().members().size() - 1);
+        FormatException.checkRange(
+                "--member", member, 0, chain.getNewest().members().size() - 1);
         return new ExportCursor(
                 Domain.FORMAT_VERSION,
                 chain.getGenesisHash().toString(),
@@ -31,10 +32,12 @@ record ExportCursor(int version, String genesisHash, int member, String memberNa
         ExportCursor cursor = Json.read(file, ExportCursor.class);
         Json.checkVersion(cursor.version());
         if (!cursor.genesisHash().equals(chain.getGenesisHash().toString())) {
-            throw new FormatException(file + " is of the cluster with genesis hash " + cursor.genesisHash() + "; expected " + chain.getGenesisHash());
+            throw new FormatException(file + " is of the cluster with genesis hash " + cursor.genesisHash()
+                    + "; expected " + chain.getGenesisHash());
         }
         int shardCount = chain.getNewest().shardCount();
-        FormatException.checkRange(file + ": the length of next_indexes", cursor.nextIndexes().size(), shardCount, shardCount);
+        FormatException.checkRange(
+                file + ": the length of next_indexes", cursor.nextIndexes().size(), shardCount, shardCount);
         return cursor;
     }
 

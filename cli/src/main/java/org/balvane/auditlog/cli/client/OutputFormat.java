@@ -3,10 +3,9 @@ package org.balvane.auditlog.cli.client;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.balvane.auditlog.cli.PrintableText;
 import org.balvane.auditlog.client.EntryMetadata;
+import org.balvane.auditlog.client.input.PrintableText;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.seal.EntryFormat;
 import org.balvane.auditlog.client.seal.EntryView;
@@ -26,13 +25,6 @@ enum OutputFormat {
     private static final CsvMapper CSV_MAPPER =
             CsvMapper.builder().enable(CsvWriteFeature.ALWAYS_QUOTE_STRINGS).build();
 
-    /** Starts that no spreadsheet takes for a formula or a number, nor for an English date or truth value. */
-    private static final Pattern PLAIN_CELL_START = Pattern.compile(
-            "(?i)(?!true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\\W*\\d)[\\p{L}{\\[<]");
-
-    /** A spreadsheet that splits at semicolons or tabs ignores the quotes of every field but the first, so a cell can also start here. */
-    private static final Pattern INNER_FORMULA_START = Pattern.compile("(?<=[;\\t\\n])(?=[ \"]*+[=+@-])");
-
     String getHeader() {
         return this == CSV ? "time,member,member_name,shard,index,seal,key,text\n" : "";
     }
@@ -47,12 +39,12 @@ enum OutputFormat {
                 (entry, view, output) -> output.writeBytes(CSV_MAPPER.writeValueAsBytes(List.of(
                         EntryFormat.formatTime(entry.timeMillis()),
                         entry.producer().member(),
-                        protectCell(entry.memberName()),
+                        PrintableText.protectCell(entry.memberName()),
                         entry.shard(),
                         entry.index(),
                         view.seal().name().toLowerCase(Locale.ROOT),
-                        protectCell(PrintableText.formatText(view.key())),
-                        protectCell(formatContent(view)))));
+                        PrintableText.protectCell(PrintableText.formatText(view.key())),
+                        PrintableText.protectCell(formatContent(view)))));
         };
     }
 
@@ -73,8 +65,9 @@ enum OutputFormat {
                         "",
                         "",
                         verdict.isComplete() ? "complete" : "incomplete",
-                        protectCell(keys.stream().map(PrintableText::formatText).collect(Collectors.joining(" "))),
-                        protectCell("Verdict: " + text)));
+                        PrintableText.protectCell(
+                                keys.stream().map(PrintableText::formatText).collect(Collectors.joining(" "))),
+                        PrintableText.protectCell("Verdict: " + text)));
         };
     }
 
@@ -94,10 +87,5 @@ enum OutputFormat {
             case CLOSED -> "[sealed; no identity opens it]";
             case INVALID -> "[sealed incorrectly by its producer]";
         };
-    }
-
-    private static String protectCell(String text) {
-        return (text.isEmpty() || PLAIN_CELL_START.matcher(text).lookingAt() ? "" : "'")
-                + INNER_FORMULA_START.matcher(text).replaceAll("'");
     }
 }

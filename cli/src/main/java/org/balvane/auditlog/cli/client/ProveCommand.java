@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import org.balvane.auditlog.format.CertifiedCheckpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +14,7 @@ import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
@@ -74,13 +74,15 @@ public final class ProveCommand {
                             names = "--receipts",
                             required = true,
                             paramLabel = "R",
-                            description = "Receipts, of which the largest tree is used, a .tlog-proof, or an earlier output of this command.")
+                            description =
+                                    "Receipts, of which the largest tree is used, a .tlog-proof, or an earlier output of this command.")
                     Path receiptsFile)
             throws IOException, VerificationException, InterruptedException {
         try (LogSource source = sourceOptions.openSource()) {
             CertifiedCheckpoint older = CheckpointReader.readNewest(source, receiptsFile, shard);
             Response.Head head = source.proveConsistency(older);
-            printText(Json.format(ConsistencyFile.create(older, head.certified(), head.consistencyProof(), source.getConfigurations())));
+            printText(Json.format(ConsistencyFile.create(
+                    older, head.certified(), head.consistencyProof(), source.getConfigurations())));
         }
     }
 

@@ -54,7 +54,8 @@ public record ClusterSource(AuditLogClient client) implements LogSource {
         }
     }
 
-    private static void readPages(LogReader reader, PageSink sink) throws IOException, VerificationException, InterruptedException {
+    private static void readPages(LogReader reader, PageSink sink)
+            throws IOException, VerificationException, InterruptedException {
         for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
             sink.accept(entries);
         }

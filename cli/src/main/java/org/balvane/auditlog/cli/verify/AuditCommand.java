@@ -1,18 +1,18 @@
 package org.balvane.auditlog.cli.verify;
 
-import java.util.Map;
-import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.audit.AuditPeriod;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.audit.AuditPeriod;
 import org.balvane.auditlog.audit.AuditReport;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -34,7 +34,10 @@ public final class AuditCommand implements Callable<Integer> {
     @Mixin
     private LogArguments arguments;
 
-    @Option(names = "--since", paramLabel = "TIME", description = "Audit only the segments with log times from this ISO 8601 time on.")
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Audit only the segments with log times from this ISO 8601 time on.")
     private @Nullable Instant since;
 
     @Option(

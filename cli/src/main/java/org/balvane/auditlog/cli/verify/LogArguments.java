@@ -1,8 +1,5 @@
 package org.balvane.auditlog.cli.verify;
 
-import java.util.stream.Collectors;
-import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.audit.AuditPeriod;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -11,12 +8,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.AuditOptions;
+import org.balvane.auditlog.audit.AuditPeriod;
 import org.balvane.auditlog.audit.AuditReport;
 import org.balvane.auditlog.audit.ConfigurationChanges;
 import org.balvane.auditlog.audit.Finding;
@@ -26,6 +25,7 @@ import org.balvane.auditlog.custody.CodedDirectory;
 import org.balvane.auditlog.custody.SegmentRebuilder;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
@@ -100,15 +100,18 @@ final class LogArguments {
         EarlierReport earlier = Json.read(file, EarlierReport.class);
         Json.checkVersion(earlier.version());
         if (!earlier.genesisHash().equals(chain.getGenesisHash().toString())) {
-            throw new FormatException(file + " is of genesis " + earlier.genesisHash() + "; expected " + chain.getGenesisHash());
+            throw new FormatException(
+                    file + " is of genesis " + earlier.genesisHash() + "; expected " + chain.getGenesisHash());
         }
         if (!earlier.verified()) {
             throw new FormatException(file + " is of an audit that failed; expected one without findings");
         }
-        return earlier.shards().stream().collect(Collectors.toMap(AuditPeriod.End::shard, end -> end, (first, _) -> first));
+        return earlier.shards().stream()
+                .collect(Collectors.toMap(AuditPeriod.End::shard, end -> end, (first, _) -> first));
     }
 
-    AuditReport runAudit(boolean wholeCluster, Instant until, @Nullable AuditPeriod period) throws IOException, VerificationException {
+    AuditReport runAudit(boolean wholeCluster, Instant until, @Nullable AuditPeriod period)
+            throws IOException, VerificationException {
         ConfigurationChain chain = genesis.readChain();
         for (Path file : receiptFiles) {
             // Fails now instead of after hours of verification.

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.cli.verify;
 
-import org.balvane.auditlog.audit.AuditPeriod;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.balvane.auditlog.audit.AuditPeriod;
 import org.balvane.auditlog.audit.AuditReport;
 import org.balvane.auditlog.audit.ConfigurationChanges;
 import org.balvane.auditlog.audit.ShardReport;

@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
-import org.balvane.auditlog.cli.PrintableText;
+import org.balvane.auditlog.client.input.PrintableText;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.Json;
@@ -74,14 +78,41 @@ public final class VerifyCommand {
 
     @Command(
             name = "content",
-            description = "Checks the output of 'prove content', and writes the entry's original bytes.")
+            description =
+                    "Checks the output of 'prove content', or a disclosure on each line, and writes the original bytes.")
     void verifyContent(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
             throws IOException, VerificationException {
-        Disclosure disclosure = Disclosure.verify(TextFiles.read(file), genesis.readChain());
+        ConfigurationChain chain = genesis.readChain();
+        Bytes content = TextFiles.read(file);
+        List<String> lines = content.toUtf8()
+                .lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .toList();
+        if (lines.size() < 2 || !lines.getFirst().endsWith("}")) {
+            printContent(Disclosure.verify(content, chain), "");
+            return;
+        }
+        List<Disclosure> disclosures = new ArrayList<>();
+        for (String line : lines) {
+            try {
+                disclosures.add(Disclosure.verify(Bytes.fromUtf8(line), chain));
+            } catch (VerificationException e) {
+                throw e instanceof UnknownEpochException
+                        ? e
+                        : new VerificationException(
+                                "disclosure " + (disclosures.size() + 1) + ": " + e.getMessage(), e);
+            }
+        }
+        disclosures.forEach(disclosure -> printContent(disclosure, "\n"));
+    }
+
+    private void printContent(Disclosure disclosure, String terminator) {
         Entry entry = disclosure.entry();
         Disclosure.Details details = disclosure.details();
         Receipt receipt = disclosure.receipt();
         System.out.writeBytes(entry.data().toByteArray());
+        System.out.print(terminator);
         System.out.flush();
         spec.commandLine()
                 .getErr()

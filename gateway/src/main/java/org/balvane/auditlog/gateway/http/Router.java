@@ -19,6 +19,7 @@ import org.balvane.auditlog.gateway.GatewaySettings.Permission;
 /** The routes of openapi.yaml, with the permissions that each accepts. */
 public final class Router {
     private static final String SHARD = "(?<shard>[0-9]{1,4})";
+    private static final String SEARCH_ID = "(?<id>[0-9a-f-]{36})";
     private static final String INDEX = "(?<index>[0-9]{1,18})";
     /** A proxy may send the request target in absolute form. */
     private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?#]*/?");
@@ -49,6 +50,7 @@ public final class Router {
             AppendEndpoints appends,
             ReadEndpoints reads,
             FhirSearch search,
+            AccountingPage accounting,
             MonitoringEndpoints monitoring) {
         this.callers = callers;
         Set<Permission> append = EnumSet.of(Permission.APPEND);
@@ -94,6 +96,10 @@ public final class Router {
                 "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts", appendOrRead, reads::listReceipts, "from", "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts/" + INDEX, appendOrRead, reads::readReceipt);
+        addGetRoute("/accounting", read, accounting::showForm);
+        addFormRoute("/accounting", read, accounting::showAccounting, AccountingPage.FIELDS.toArray(String[]::new));
+        addGetRoute("/accounting/" + SEARCH_ID + "\\.csv", read, accounting::downloadCsv, "zone");
+        addGetRoute("/accounting/" + SEARCH_ID + "\\.jsonl", read, accounting::downloadProof);
         addGetRoute("/v1/configurations", appendOrRead, reads::listConfigurations);
         addGetRoute("/", status, monitoring::showStatus, "shard");
         addGetRoute("/metrics", status, monitoring::showMetrics);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,6 +42,7 @@ import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the clients of one node: appends, reads, proofs, status and operator requests. Confined to the event loop. */
 public final class ClientService implements Acceptor, AutoCloseable {
@@ -312,13 +312,13 @@ public final class ClientService implements Acceptor, AutoCloseable {
     }
 
     private void servePage(ClientSession session, long requestId, Request.Read read, @Nullable Integer member) {
-gate.admit(
-                        session,
-                        requestId,
-                        read.freshness(),
-                        read.awaitEntries() ? read.firstIndex() + 1 : 0,
-                        checkpoint -> pages.serve(session, requestId, read, member, checkpoint));
-}
+        gate.admit(
+                session,
+                requestId,
+                read.freshness(),
+                read.awaitEntries() ? read.firstIndex() + 1 : 0,
+                checkpoint -> pages.serve(session, requestId, read, member, checkpoint));
+    }
 
     private void serveProof(
             ClientSession session,

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.transport.api.Response;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +17,8 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves pages within one memory budget for all readers. A session gets its next page only after the previous one has
@@ -45,7 +45,8 @@ final class PageServer {
 
     private static final long SEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    private record PageRequest(long requestId, Request.Read read, @Nullable Integer member, CertifiedHeader checkpoint) {}
+    private record PageRequest(
+            long requestId, Request.Read read, @Nullable Integer member, CertifiedHeader checkpoint) {}
 
     private static final class Reader {
         final Object owner;
@@ -92,7 +93,12 @@ final class PageServer {
         this.codedBuilds = new WorkQueue(loop, host.codedReadExecutor(), ServiceHost.CODED_READ_COUNT);
     }
 
-    void serve(ClientSession session, long requestId, Request.Read read, @Nullable Integer member, CertifiedHeader checkpoint) {
+    void serve(
+            ClientSession session,
+            long requestId,
+            Request.Read read,
+            @Nullable Integer member,
+            CertifiedHeader checkpoint) {
         Reader reader = readers.computeIfAbsent(
                 session, _ -> new Reader(session.getPeer().getLimitKey()));
         reader.requests.addLast(new PageRequest(requestId, read, member, checkpoint));
@@ -178,19 +184,23 @@ final class PageServer {
                         session,
                         () -> session.encode(
                                 request.requestId(),
-                                limitData(PageBuilder.buildPage(
-                                        history,
-                                        currentBuffer,
-                                        request.checkpoint(),
-                                        read.freshness().knownTreeSize(),
-                                        read.firstIndex(),
-                                        maxBytes), request.member())),
+                                limitData(
+                                        PageBuilder.buildPage(
+                                                history,
+                                                currentBuffer,
+                                                request.checkpoint(),
+                                                read.freshness().knownTreeSize(),
+                                                read.firstIndex(),
+                                                maxBytes),
+                                        request.member())),
                         frame -> sendPage(session, reader, frame),
                         refusal -> sendPage(session, reader, session.encode(request.requestId(), refusal)));
     }
 
     private static Response.Page limitData(Response.Page page, @Nullable Integer member) {
-        return member == null || page.excerpt() == null ? page : new Response.Page(page.head(), page.excerpt().hashOtherMembers(member));
+        return member == null || page.excerpt() == null
+                ? page
+                : new Response.Page(page.head(), page.excerpt().hashOtherMembers(member));
     }
 
     private void sendPage(ClientSession session, Reader reader, Bytes frame) {

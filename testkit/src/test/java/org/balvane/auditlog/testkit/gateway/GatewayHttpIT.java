@@ -234,7 +234,7 @@ class GatewayHttpIT {
         JsonNode paths = new YAMLMapper()
                 .readTree(gateway.get("", "/openapi.yaml").body())
                 .get("paths");
-        assertThat(paths).hasSize(18);
+        assertThat(paths).hasSize(19);
         for (Map.Entry<String, JsonNode> path : paths.properties()) {
             Map.Entry<String, JsonNode> operation =
                     path.getValue().properties().iterator().next();

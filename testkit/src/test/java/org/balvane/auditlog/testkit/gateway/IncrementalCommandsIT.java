@@ -35,14 +35,18 @@ final class IncrementalCommandsIT {
             String first = Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor);
             assertThat(first).contains("\"shard\":0", "\"shard\":1");
             assertThat(parseEntries(first)).containsExactlyInAnyOrderElementsOf(expected);
-            assertThat(Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor)).isEmpty();
+            assertThat(Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor))
+                    .isEmpty();
 
             Path feed = root.resolve("feed");
             Process terminated = startFollower(client, cursor, feed);
             try {
                 List<String> lines = appendLines(cluster, 0, "b", 5);
-                GatewayProcess.waitUntil("the new entries", () -> Files.readAllLines(feed).size() == lines.size());
-                assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor).expectExitCode(3).errors())
+                GatewayProcess.waitUntil(
+                        "the new entries", () -> Files.readAllLines(feed).size() == lines.size());
+                assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor)
+                                .expectExitCode(3)
+                                .errors())
                         .contains("another export");
                 terminated.destroy();
                 terminated.waitFor();
@@ -50,12 +54,15 @@ final class IncrementalCommandsIT {
             } finally {
                 terminated.destroyForcibly();
             }
-            assertThat(Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor)).isEmpty();
+            assertThat(Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor))
+                    .isEmpty();
 
             // The consumer never reads, so the export blocks inside a page.
             List<String> backlog = appendLines(cluster, 0, "c", 3000);
-            Process killed = Auditlog.createProcess("export", "--client", client, "--cursor", cursor).start();
-            GatewayProcess.waitUntil("the first output", () -> killed.getInputStream().available() > 0);
+            Process killed = Auditlog.createProcess("export", "--client", client, "--cursor", cursor)
+                    .start();
+            GatewayProcess.waitUntil(
+                    "the first output", () -> killed.getInputStream().available() > 0);
             killed.toHandle().destroyForcibly();
             Files.write(feed, killed.getInputStream().readAllBytes());
             killed.waitFor();
@@ -65,7 +72,8 @@ final class IncrementalCommandsIT {
                             .start()
                             .waitFor())
                     .isZero();
-            assertThat(parseEntries(Files.readString(feed).replaceFirst(".*\\{\"torn\n", ""))).containsAll(backlog);
+            assertThat(parseEntries(Files.readString(feed).replaceFirst(".*\\{\"torn\n", "")))
+                    .containsAll(backlog);
 
             try (AuditLogClient reading = AuditLogClient.open(client);
                     LogReader reader = reading.read(reading.computeShard(Bytes.fromUtf8("a")), ReadOptions.from(0))) {
@@ -86,20 +94,34 @@ final class IncrementalCommandsIT {
             Pruning.pruneAllNodes(cluster, root, 3);
             List<String> held = appendLines(cluster, 0, "b", 2);
             List<Object> fromArchive = new ArrayList<>(List.of(
-                    "export", "--cursor", cursor, "--genesis", cluster.getDirectory().getGenesisFile(), "--archive", root.resolve("archive-0")));
+                    "export",
+                    "--cursor",
+                    cursor,
+                    "--genesis",
+                    cluster.getDirectory().getGenesisFile(),
+                    "--archive",
+                    root.resolve("archive-0")));
 
-            Auditlog.Result refused = Auditlog.run("export", "--client", client, "--cursor", cursor).expectExitCode(2);
+            Auditlog.Result refused = Auditlog.run("export", "--client", client, "--cursor", cursor)
+                    .expectExitCode(2);
             assertThat(refused.output()).isEmpty();
             assertThat(refused.errors()).contains("--archive");
-            assertThat(Auditlog.run(fromArchive.toArray()).expectExitCode(2).errors()).contains("expected an identity");
+            assertThat(Auditlog.run(fromArchive.toArray()).expectExitCode(2).errors())
+                    .contains("expected an identity");
             fromArchive.addAll(List.of("--sealing-directory", client.resolveSibling("sealing")));
-            assertThat(parseEntries(Auditlog.runSuccessfully(fromArchive.toArray()))).isEqualTo(archived);
-            assertThat(parseEntries(Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor))).isEqualTo(held);
-            assertThat(parseEntries(Auditlog.runSuccessfully("export", "--client", client, "--cursor", root.resolve("new"), "--skip-to", "0=3")))
+            assertThat(parseEntries(Auditlog.runSuccessfully(fromArchive.toArray())))
+                    .isEqualTo(archived);
+            assertThat(parseEntries(Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor)))
+                    .isEqualTo(held);
+            assertThat(parseEntries(Auditlog.runSuccessfully(
+                            "export", "--client", client, "--cursor", root.resolve("new"), "--skip-to", "0=3")))
                     .isEqualTo(held);
 
             Files.writeString(cursor, "{");
-            assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor).expectExitCode(2).errors()).contains(cursor.toString());
+            assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor)
+                            .expectExitCode(2)
+                            .errors())
+                    .contains(cursor.toString());
         }
     }
 
@@ -109,13 +131,24 @@ final class IncrementalCommandsIT {
             Path client = getClientFile(cluster, 0);
             appendLines(cluster, 0, "first", 1);
             Path proof = Files.writeString(
-                    root.resolve("proof"), Auditlog.runSuccessfully("prove", "inclusion", "--client", client, "--shard", 0, "--index", 0));
+                    root.resolve("proof"),
+                    Auditlog.runSuccessfully("prove", "inclusion", "--client", client, "--shard", 0, "--index", 0));
             for (int size = 2; size <= 3; size++) {
                 appendLines(cluster, 0, "size-" + size, 1);
-                Files.writeString(proof, Auditlog.runSuccessfully("prove", "consistency", "--client", client, "--shard", 0, "--receipts", proof));
+                Files.writeString(
+                        proof,
+                        Auditlog.runSuccessfully(
+                                "prove", "consistency", "--client", client, "--shard", 0, "--receipts", proof));
 
-                assertThat(Files.readString(proof)).containsSubsequence("old_checkpoint", "\\n" + (size - 1) + "\\n", "new_checkpoint", "\\n" + size + "\\n");
-                Auditlog.runSuccessfully("verify", "consistency", "--genesis", cluster.getDirectory().getGenesisFile(), proof);
+                assertThat(Files.readString(proof))
+                        .containsSubsequence(
+                                "old_checkpoint", "\\n" + (size - 1) + "\\n", "new_checkpoint", "\\n" + size + "\\n");
+                Auditlog.runSuccessfully(
+                        "verify",
+                        "consistency",
+                        "--genesis",
+                        cluster.getDirectory().getGenesisFile(),
+                        proof);
             }
         }
     }
@@ -128,14 +161,20 @@ final class IncrementalCommandsIT {
             appendLines(cluster, 0, "a", 2);
             Pruning.archiveAllNodes(cluster, root, 2);
             Path report = Files.writeString(
-                    root.resolve("report"), Auditlog.runSuccessfully("audit", "--genesis", genesis, "--json", "--since", "2020-01-01T00:00Z", archive));
+                    root.resolve("report"),
+                    Auditlog.runSuccessfully(
+                            "audit", "--genesis", genesis, "--json", "--since", "2020-01-01T00:00Z", archive));
             appendLines(cluster, 0, "b", 3);
             Pruning.archiveAllNodes(cluster, root, 5);
 
             assertThat(Auditlog.runSuccessfully("audit", "--genesis", genesis, "--continue", report, archive))
                     .contains("shard 0: size 5", "OK: the log after the earlier audit");
-            Files.writeString(report, Files.readString(report).replaceFirst("\"verified\" *: *true", "\"verified\":false"));
-            assertThat(Auditlog.run("audit", "--genesis", genesis, "--continue", report, archive).expectExitCode(2).errors()).contains("an audit that failed");
+            Files.writeString(
+                    report, Files.readString(report).replaceFirst("\"verified\" *: *true", "\"verified\":false"));
+            assertThat(Auditlog.run("audit", "--genesis", genesis, "--continue", report, archive)
+                            .expectExitCode(2)
+                            .errors())
+                    .contains("an audit that failed");
         }
     }
 
@@ -148,9 +187,17 @@ final class IncrementalCommandsIT {
 
     private List<String> appendLines(LocalCluster cluster, int member, String key, int count) throws Exception {
         String name = member + "-" + key;
-        List<String> lines = IntStream.range(0, count).mapToObj(index -> name + "-" + index).toList();
+        List<String> lines =
+                IntStream.range(0, count).mapToObj(index -> name + "-" + index).toList();
         Auditlog.runSuccessfully(
-                "append", "--client", getClientFile(cluster, member), "--key", key, "--receipts", root.resolve(name + ".jsonl"), Files.write(root.resolve(name), lines));
+                "append",
+                "--client",
+                getClientFile(cluster, member),
+                "--key",
+                key,
+                "--receipts",
+                root.resolve(name + ".jsonl"),
+                Files.write(root.resolve(name), lines));
         return lines;
     }
 
@@ -159,6 +206,8 @@ final class IncrementalCommandsIT {
     }
 
     private static List<String> parseEntries(String output) {
-        return output.lines().map(line -> GatewayProcess.decodeField(GatewayProcess.JSON.readTree(line), "entry")).toList();
+        return output.lines()
+                .map(line -> GatewayProcess.decodeField(GatewayProcess.JSON.readTree(line), "entry"))
+                .toList();
     }
 }

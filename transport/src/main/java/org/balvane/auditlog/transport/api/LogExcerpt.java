@@ -65,9 +65,15 @@ public record LogExcerpt(List<Run> runs, RangeProof proof, CertifiedRange header
                 runs.stream()
                         .map(run -> run.producer().member() == member
                                 ? run
-                                : new Run(run.producer(), run.start(), run.entries().stream()
-                                        .map(entry -> new Entry(entry.key(), Hash.compute(entry.data()).toBytes()))
-                                        .toList()))
+                                : new Run(
+                                        run.producer(),
+                                        run.start(),
+                                        run.entries().stream()
+                                                .map(entry -> new Entry(
+                                                        entry.key(),
+                                                        Hash.compute(entry.data())
+                                                                .toBytes()))
+                                                .toList()))
                         .toList(),
                 proof,
                 headers);

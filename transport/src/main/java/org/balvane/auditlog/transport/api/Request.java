@@ -26,7 +26,7 @@ public sealed interface Request extends Encodable {
                     decoder -> new Append(ClientCertificate.readFrom(decoder), Bundle.readFrom(decoder)))
             .register(2, GetProducerState.class, decoder -> new GetProducerState(ProducerId.readFrom(decoder)))
             .register(3, Read.class, Read::readFrom)
-.register(50, ReadMember.class, decoder -> new ReadMember(Read.readFrom(decoder), decoder.readU16()))
+            .register(50, ReadMember.class, decoder -> new ReadMember(Read.readFrom(decoder), decoder.readU16()))
             .register(4, GetCheckpoint.class, decoder -> new GetCheckpoint(Freshness.readFrom(decoder)))
             .register(
                     5,

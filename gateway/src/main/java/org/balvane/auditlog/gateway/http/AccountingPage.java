@@ -1,0 +1,249 @@
+package org.balvane.auditlog.gateway.http;
+
+import com.samskivert.mustache.Mustache;
+import com.samskivert.mustache.Template;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.event.PatientId;
+import org.balvane.auditlog.client.input.PrintableText;
+import org.balvane.auditlog.client.lookup.LookupQuery;
+import org.balvane.auditlog.client.lookup.Period;
+import org.balvane.auditlog.client.seal.Disclosure;
+import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.gateway.http.SearchResult.Event;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvWriteFeature;
+
+/** The privacy officer's page: who accessed what and when, as a table, as CSV and with proofs. The template escapes every value. */
+public final class AccountingPage {
+    static final List<String> FIELDS = List.of("patient", "agent", "first_day", "last_day", "zone");
+
+    private static final Template TEMPLATE = Mustache.compiler()
+            .defaultValue("")
+            .emptyStringIsFalse(true)
+            .compile(MonitoringEndpoints.readResource("accounting.html"));
+    private static final CsvMapper CSV_MAPPER =
+            CsvMapper.builder().enable(CsvWriteFeature.ALWAYS_QUOTE_STRINGS).build();
+
+    private final Searches searches;
+    private final AuditLogClient client;
+    private final ReceiptWriter receiptWriter;
+
+    public AccountingPage(Searches searches, AuditLogClient client, ReceiptWriter receiptWriter) {
+        this.searches = searches;
+        this.client = client;
+        this.receiptWriter = receiptWriter;
+    }
+
+    Reply showForm(Call call) {
+        return createPage(
+                HttpResponseStatus.OK, Map.of("zone", ZoneId.systemDefault().getId()));
+    }
+
+    Reply showAccounting(Call call) throws InterruptedException {
+        Map<String, Object> values = new HashMap<>();
+        FIELDS.forEach(name -> values.put(name, getField(call, name)));
+        try {
+            ZoneId zone = parseZone(call);
+            SearchResult result = searches.runSearch(call, parseQuery(call, zone));
+            Iterable<Map<String, Object>> rows = () -> result.events().stream()
+                    .map(event -> Map.<String, Object>of("cells", formatCells(result, event, zone)))
+                    .iterator();
+            values.put(
+                    "result",
+                    Map.of(
+                            "id", result.id(),
+                            "caller", result.caller(),
+                            "time", result.time().truncatedTo(ChronoUnit.SECONDS),
+                            "count", result.events().size(),
+                            "hasEvents", !result.events().isEmpty(),
+                            "isComplete", result.isComplete(),
+                            "verdict", formatVerdict(result),
+                            "encodedZone", URLEncoder.encode(zone.getId(), StandardCharsets.UTF_8),
+                            "columns", AccountingRow.COLUMNS,
+                            "rows", rows));
+            return createPage(HttpResponseStatus.OK, values);
+        } catch (HttpError | FormatException e) {
+            values.put("error", String.valueOf(e.getMessage()));
+            return createPage(ConnectionHandler.convertFailure(e).toReply(false).status(), values);
+        }
+    }
+
+    /** The last row is the verdict, since a report that is passed on must carry its own scope. */
+    Reply downloadCsv(Call call) throws InterruptedException {
+        ZoneId zone = parseZone(call);
+        SearchResult result = searches.readResult(call, call.path().group("id"), "accounting_csv");
+        return Reply.createStreamed("text/csv; charset=utf-8", output -> {
+                    // Without a byte order mark, a spreadsheet assumes its locale's encoding.
+                    output.write("\uFEFF".getBytes(StandardCharsets.UTF_8));
+                    writeRow(AccountingRow.COLUMNS, output);
+                    for (Event event : result.events()) {
+                        writeRow(formatCells(result, event, zone), output);
+                    }
+                    writeRow(
+                            List.of(
+                                    "Verdict",
+                                    result.isComplete() ? "complete" : "incomplete",
+                                    "",
+                                    String.join(", ", listPatients(result)),
+                                    formatVerdict(result),
+                                    "",
+                                    "",
+                                    ""),
+                            output);
+                })
+                .withHeader(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=accounting.csv");
+    }
+
+    /** Each line has the fields of both a receipt and a disclosure. A failed read aborts the response. */
+    Reply downloadProof(Call call) throws InterruptedException {
+        SearchResult result = searches.readResult(call, call.path().group("id"), "accounting_proof");
+        Map<Integer, CertifiedCheckpoint> heads = new HashMap<>();
+        Opener opener;
+        try {
+            opener = client.getConfig().getSealingDirectory().createOpener();
+            for (int shard : result.events().stream()
+                    .map(event -> event.entry().shard())
+                    .distinct()
+                    .toList()) {
+                heads.put(shard, client.fetchCheckpoint(shard));
+            }
+        } catch (IOException | VerificationException e) {
+            throw ReadEndpoints.createReadError(e);
+        }
+        return Reply.createStreamed(Reply.NDJSON, output -> {
+                    for (Event event : result.events()) {
+                        writeProof(
+                                event,
+                                Objects.requireNonNull(heads.get(event.entry().shard())),
+                                opener,
+                                output);
+                    }
+                })
+                .withHeader(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=proof.jsonl");
+    }
+
+    private void writeProof(Event event, CertifiedCheckpoint head, Opener opener, OutputStream output)
+            throws IOException {
+        try (LogReader reader = client.read(
+                event.entry().shard(), ReadOptions.from(event.entry().index()).withCheckpoint(head))) {
+            LogEntry entry = Objects.requireNonNull(reader.readSingleEntry());
+            String receipt = receiptWriter.formatJson(entry.getReceipt());
+            String disclosure = Disclosure.format(entry, opener, client.getConfigurations());
+            output.write((receipt.substring(0, receipt.length() - 1) + "," + disclosure.substring(1) + "\n")
+                    .getBytes(StandardCharsets.UTF_8));
+        } catch (VerificationException e) {
+            throw new IOException(e);
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException();
+        }
+    }
+
+    private LookupQuery parseQuery(Call call, ZoneId zone) {
+        Map<String, List<String>> parameters = new HashMap<>();
+        for (String name : List.of("patient", "agent")) {
+            if (!getField(call, name).isEmpty()) {
+                parameters.put(name, List.of(getField(call, name)));
+            }
+        }
+        if (parameters.isEmpty()) {
+            throw new FormatException("enter a patient, a practitioner or both");
+        }
+        // FHIR takes a bare value for an id, so a record number would give a complete and empty answer.
+        if (Stream.of(getField(call, "patient").split(",", -1))
+                .anyMatch(value -> value.strip().matches("[^/|:^]+"))) {
+            throw new FormatException(
+                    "a bare value may be a patient's id or record number; write Patient/ID or SYSTEM|NUMBER, or |NUMBER if the system is unknown");
+        }
+        Period period = new Period(parseDay(call, "first_day", zone, 0), parseDay(call, "last_day", zone, 1));
+        return FhirSearchRequest.parseQuery(parameters, searches.getOwnMemberName())
+                .withEventPeriod(period);
+    }
+
+    private static @Nullable Instant parseDay(Call call, String name, ZoneId zone, int addedDayCount) {
+        String text = getField(call, name);
+        try {
+            return text.isEmpty()
+                    ? null
+                    : LocalDate.parse(text)
+                            .plusDays(addedDayCount)
+                            .atStartOfDay(zone)
+                            .toInstant();
+        } catch (DateTimeException e) {
+            throw new FormatException(name + " is '" + text + "'; expected a date such as 2027-01-08", e);
+        }
+    }
+
+    private static ZoneId parseZone(Call call) {
+        String text = getField(call, "zone");
+        try {
+            return text.isEmpty() ? ZoneId.systemDefault() : ZoneId.of(text);
+        } catch (DateTimeException e) {
+            throw new FormatException("zone is '" + text + "'; expected a time zone such as America/Chicago or UTC", e);
+        }
+    }
+
+    private static String getField(Call call, String name) {
+        return Objects.requireNonNullElse(call.findParameter(name), "").strip();
+    }
+
+    private static List<String> listPatients(SearchResult result) {
+        return result.verdict().query().keys().stream().map(Bytes::toUtf8).toList();
+    }
+
+    private static List<String> formatCells(SearchResult result, Event event, ZoneId zone) {
+        return AccountingRow.formatCells(
+                event,
+                listPatients(result).stream()
+                        .map(key -> PatientId.parse(key).key())
+                        .toList(),
+                zone);
+    }
+
+    private static String formatVerdict(SearchResult result) {
+        return PrintableText.formatText(Bytes.fromUtf8(result.formatVerdict()));
+    }
+
+    private static void writeRow(List<String> cells, OutputStream output) throws IOException {
+        output.write(CSV_MAPPER.writeValueAsBytes(
+                cells.stream().map(PrintableText::protectCell).toList()));
+    }
+
+    private static Reply createPage(HttpResponseStatus status, Map<String, Object> values) {
+        Reply page = Reply.createStreamed("text/html; charset=utf-8", output -> {
+                    Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
+                    TEMPLATE.execute(values, writer);
+                    writer.flush();
+                })
+                .withHeader(
+                        HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                        "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'");
+        return new Reply(status, page.headers(), page.body(), true);
+    }
+}

@@ -1,0 +1,130 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.jsoup.Jsoup;
+import org.jsoup.nodes.Document;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class AccountingPageIT {
+    private static final String HOSTILE_NAME = "=1+1<script>{{id}}</script>";
+    private static final List<String> EVENTS = List.of(
+            FhirSearchIT.createEvent("a", 1, "Practitioner/4", List.of("Patient/17", "Observation/9"))
+                    .replace("\"requestor\"", "\"name\":\"" + HOSTILE_NAME + "\",\"requestor\""),
+            FhirSearchIT.createEvent(
+                    "b", 2, "Practitioner/5", List.of("Patient/17", "Patient/neighbor", "Observation/private")),
+            FhirSearchIT.createEvent("c", 3, "Practitioner/4", List.of("Patient/18")));
+
+    @TempDir
+    private static Path root;
+
+    private static LocalCluster cluster;
+    private static GatewayProcess gateway;
+
+    @BeforeAll
+    static void appendEvents() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 2, LaunchHooks.NONE);
+        gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60").start();
+        for (String event : EVENTS) {
+            assertThat(gateway.post("/fhir/AuditEvent", event).statusCode()).isEqualTo(201);
+        }
+    }
+
+    @AfterAll
+    static void stopGateway() throws IOException, InterruptedException {
+        try (LocalCluster _ = cluster) {
+            gateway.close();
+        }
+    }
+
+    @Test
+    void aPatientsAccountingShowsTextAsTextAndNoOtherPatient() throws Exception {
+        Document page =
+                Jsoup.parse(submitForm("patient=Patient%2F17&agent=&first_day=&last_day=&zone=America%2FChicago")
+                        .body());
+        String csv =
+                gateway.get("reader", "/" + page.select("#csv").attr("href")).body();
+
+        assertThat(page.select("#verdict").text()).startsWith("Complete.");
+        assertThat(page.select("tbody tr")).hasSize(2);
+        assertThat(page.select("tbody tr:eq(0) td").eachText())
+                .startsWith(
+                        "2026-03-01 04:00:00 -06:00",
+                        HOSTILE_NAME + " (Practitioner/4)",
+                        "Read; rest",
+                        "Patient/17",
+                        "Observation/9");
+        assertThat(page.select("script")).isEmpty();
+        assertThat(csv.lines()).hasSize(4).last().asString().startsWith("\"Verdict\",\"complete\"");
+        assertThat(csv).contains("\"'" + HOSTILE_NAME, "04:00:00 -06:00");
+        assertThat(List.of(page.html(), csv))
+                .allSatisfy(text -> assertThat(text).contains("1 other patient").doesNotContain("neighbor", "private"));
+    }
+
+    @Test
+    void theDaysAreThoseOfTheChosenZone() throws Exception {
+        Document page = Jsoup.parse(
+                submitForm("agent=Practitioner%2F4&first_day=2026-03-02&last_day=2026-03-02&zone=Pacific%2FKiritimati")
+                        .body());
+
+        assertThat(page.select("tbody td:eq(0)").eachText()).containsExactly("2026-03-02 00:00:00 +14:00");
+    }
+
+    @Test
+    void oneFileProvesEveryEventOffline() throws Exception {
+        Document page = Jsoup.parse(submitForm("agent=Practitioner%2F4").body());
+        String proof =
+                gateway.get("reader", "/" + page.select("#proof").attr("href")).body();
+        Path file = Files.writeString(root.resolve("proof.jsonl"), proof);
+        Path genesis = cluster.getDirectory().getGenesisFile();
+
+        assertThat(Auditlog.runSuccessfully("verify", "receipts", "--genesis", genesis, file))
+                .contains("2 receipts");
+        assertThat(Auditlog.runSuccessfully("verify", "content", "--genesis", genesis, file)
+                        .lines())
+                .containsExactly(EVENTS.get(0), EVENTS.get(2));
+        Files.writeString(file, proof.replaceFirst("(?s)(.*)member-0\"", "$1member-1\""));
+        assertThat(Auditlog.run("verify", "content", "--genesis", genesis, file)
+                        .expectExitCode(1)
+                        .output())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "patient=&agent=, enter a patient",
+        "patient=17, write Patient/ID",
+        "agent=4&zone=Mars, zone is 'Mars'",
+        "agent=4&first_day=2026-03-05&last_day=2026-03-01, expected a later end"
+    })
+    void badInputGetsItsCauseAndNoTable(String form, String expectedCause) throws Exception {
+        HttpResponse<String> response = submitForm(form);
+
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(Jsoup.parse(response.body())
+                        .select(".error, #verdict, table")
+                        .text())
+                .startsWith("No result")
+                .contains(expectedCause);
+    }
+
+    private static HttpResponse<String> submitForm(String form) throws Exception {
+        return gateway.send(gateway.createRequest("reader", "/accounting")
+                .header("Content-Type", "application/x-www-form-urlencoded")
+                .POST(HttpRequest.BodyPublishers.ofString(form)));
+    }
+}
