@@ -9,19 +9,51 @@ import (
 const extensionFlag = 0x8000
 
 type extension struct {
-	retired  memberSet
-	settings map[string]uint64
+	retired        memberSet
+	settings       map[string]uint64
+	recoveryPoints []recoveryPoint
+}
+
+// recoveryPoint says which receipts of earlier epochs the log of a restarted shard still holds.
+type recoveryPoint struct {
+	shard         int
+	block         blockID
+	certifiedSize uint64
+	treeRoots     []hash
+}
+
+func (d *decoder) readRecoveryPoint() recoveryPoint {
+	point := recoveryPoint{d.readU16(), d.readBlockID(), d.readU64(), readList(d, 1024, (*decoder).readHash)}
+	require(len(point.treeRoots) > 0, "the recovery point of shard %d has no tree root", point.shard)
+	return point
+}
+
+// verifyRetained fails if a later epoch restarted the shard from a point that lacks the leaf which c has at index.
+func (chain configurationChain) verifyRetained(c checkpoint, index uint64) {
+	for _, later := range chain[c.epoch+1:] {
+		if later.extension == nil {
+			continue
+		}
+		for _, point := range later.extension.recoveryPoints {
+			isCovered := point.shard != c.origin.shard || index < point.certifiedSize
+			for _, root := range point.treeRoots {
+				isCovered = isCovered || root == c.treeRoot
+			}
+			require(isCovered, "the receipt is proof of a loss: index %d of shard %d is beyond the recovery point of epoch %d", index, point.shard, later.epoch)
+		}
+	}
 }
 
 func (d *decoder) readExtension() *extension {
-	e := &extension{d.readMemberSet(), map[string]uint64{}}
+	e := &extension{d.readMemberSet(), map[string]uint64{}, nil}
 	previousName := ""
 	for count := d.readUnsigned(4, 64); count > 0; count-- {
 		name := d.readString()
 		require(namePattern.MatchString(name) && name > previousName, "setting %.70q is malformed or out of order", name)
 		e.settings[name], previousName = d.readU64(), name
 	}
-	require(len(e.settings) > 0 || e.retired != memberSet{}, "the configuration extension is present but empty")
+	e.recoveryPoints = readList(d, 1024, (*decoder).readRecoveryPoint)
+	require(len(e.settings)+len(e.recoveryPoints) > 0 || e.retired != memberSet{}, "the configuration extension is present but empty")
 	return e
 }
 
@@ -46,7 +78,8 @@ func encodeExtensionJSON(configuration jsonObject) []byte {
 		retired.add(int(member))
 	}
 	settings := object.getObject("settings")
-	if len(settings) == 0 && retired == (memberSet{}) {
+	points := getList[string](object, "recovery_points")
+	if len(settings)+len(points) == 0 && retired == (memberSet{}) {
 		return nil
 	}
 	var names []string
@@ -57,6 +90,12 @@ func encodeExtensionJSON(configuration jsonObject) []byte {
 	output := new(encoder).writeMemberSet(retired).writeInt(len(names), 4).output
 	for _, name := range names {
 		output = appendUnsigned(appendBytes(output, []byte(name)), settings.getUnsigned(name), 8)
+	}
+	output = appendUnsigned(output, uint64(len(points)), 4)
+	for _, text := range points {
+		encoded := decodeBase64(text)
+		decodeAll(encoded, (*decoder).readRecoveryPoint)
+		output = append(output, encoded...)
 	}
 	return output
 }

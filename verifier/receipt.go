@@ -64,6 +64,7 @@ func (v receiptVerifier) verifyReceipt(leaf []byte, index uint64, proofInBase64 
 	}
 	leafHash, shard := decodeAll(leaf, (*decoder).readLeafAndHash), certified.origin.shard
 	verifyInclusion(leafHash, index, certified.treeSize, proof, certified.treeRoot)
+	v.chain.verifyRetained(certified, index)
 	v.compareHash(logPosition{shard, "entry at index", index}, leafHash)
 	v.compareHash(logPosition{shard, "tree of size", certified.treeSize}, certified.treeRoot)
 	v.compareHash(logPosition{shard, "block at height", certified.height}, certified.headerHash)

@@ -30,6 +30,7 @@ T = TypeVar("T")
 
 SIGNATURE_LENGTH = 64
 _KEY_LENGTH = 32
+_BLOCK_ID_LENGTH = 52
 _EXTENSION_FLAG = 0x8000
 _MAX_REVOKED_CLIENT_COUNT = 65536
 _NAME = re.compile(r"[a-z0-9][a-z0-9._-]{0,62}")
@@ -108,12 +109,40 @@ class Auditor:
 
 
 @dataclass(frozen=True)
+class RecoveryPoint:
+    """Says which receipts of earlier epochs the log of a restarted shard still holds."""
+
+    shard: int
+    block_id: bytes
+    certified_size: int
+    tree_roots: tuple[bytes, ...]
+
+    @staticmethod
+    def from_json(value: JsonValue) -> "RecoveryPoint":
+        decoder = Decoder(value.to_bytes())
+        point = RecoveryPoint.decode(decoder)
+        decoder.check_end()
+        return point
+
+    @staticmethod
+    def decode(decoder: Decoder) -> "RecoveryPoint":
+        shard, block_id, certified_size = decoder.read_u16(), decoder.read_raw(_BLOCK_ID_LENGTH), decoder.read_u64()
+        tree_roots = decoder.read_list(lambda root: root.read_raw(HASH_LENGTH))
+        check_range("the count of tree roots", len(tree_roots), 1, 1024)
+        return RecoveryPoint(shard, block_id, certified_size, tree_roots)
+
+    def encode(self) -> bytes:
+        return self.shard.to_bytes(2) + self.block_id + self.certified_size.to_bytes(8) + encode_list(self.tree_roots)
+
+
+@dataclass(frozen=True)
 class Extension:
     retired: frozenset[int]
     settings: tuple[tuple[str, int], ...]
+    recovery_points: tuple[RecoveryPoint, ...]
 
     def __post_init__(self) -> None:
-        require(self.retired or self.settings, "an extension is empty")
+        require(self.retired or self.settings or self.recovery_points, "an extension is empty")
         names = [name for name, _ in self.settings]
         check_range("the count of settings", len(names), 0, 64)
         require(names == sorted(set(names)), "the settings are not in ascending order of distinct names")
@@ -124,18 +153,23 @@ class Extension:
     def from_json(value: JsonValue) -> "Extension":
         retired = frozenset(member.to_int(MAX_MEMBER_COUNT - 1) for member in value["retired"].list_elements())
         settings = value["settings"]
-        return Extension(retired, tuple((name, settings[name].to_int(MAX_U64)) for name in sorted(settings.list_names())))
+        return Extension(
+            retired,
+            tuple((name, settings[name].to_int(MAX_U64)) for name in sorted(settings.list_names())),
+            tuple(RecoveryPoint.from_json(point) for point in value["recovery_points"].list_elements()),
+        )
 
     @staticmethod
     def decode(decoder: Decoder) -> "Extension":
         return Extension(
             decoder.read_member_set(),
             decoder.read_list(lambda setting: (setting.read_string(), setting.read_u64())),
+            decoder.read_list(RecoveryPoint.decode),
         )
 
     def encode(self) -> bytes:
         settings = encode_list(encode_bytes(name.encode()) + value.to_bytes(8) for name, value in self.settings)
-        return encode_member_set(self.retired) + settings
+        return encode_member_set(self.retired) + settings + encode_list(point.encode() for point in self.recovery_points)
 
 
 def _decode_client_id(decoder: Decoder) -> tuple[int, int]:

@@ -153,4 +153,16 @@ class ReceiptVerifier:
         decoder.check_end()
         receipt = Receipt(self._verify_checkpoint(note), index, compute_hash(b"\x00" + leaf), member, entry_hash, stored_key)
         _verify_inclusion(receipt.leaf_hash, index, proof, receipt.checkpoint)
+        self._verify_retained(receipt)
         return receipt
+
+    def _verify_retained(self, receipt: Receipt) -> None:
+        for epoch in range(receipt.checkpoint.epoch + 1, self.chain.newest.epoch + 1):
+            extension = self.chain.get_configuration(epoch).extension
+            for point in extension.recovery_points if extension else ():
+                require(
+                    point.shard != receipt.shard
+                    or receipt.index < point.certified_size
+                    or receipt.checkpoint.tree_root in point.tree_roots,
+                    f"the receipt is proof of a loss: index {receipt.index} is beyond the recovery point of epoch {epoch}",
+                )

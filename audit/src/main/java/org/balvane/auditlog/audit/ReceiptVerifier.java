@@ -168,6 +168,7 @@ public final class ReceiptVerifier implements AutoCloseable {
                     Receipt receipt = json.parse(chunk.slice(start, end - start), chain);
                     receipt.verifyInclusion();
                     firstLines.putIfAbsent(receipt.certified(), lineCount);
+                    chain.verifyRetained(receipt.certified().checkpoint(), receipt.index());
                     claims.add(new Claim(lineCount, receipt));
                 }
                 start = end + 1;

@@ -98,6 +98,7 @@ final class VectorGenerator {
         generator.writeCertificateRevocationCases();
         generator.writeSessionCases();
         generator.buildLog();
+        generator.writeRecoveryCases();
         generator.writeConfigurationCases();
         generator.writeReceiptCases();
         generator.writeEvidenceCases();
@@ -371,17 +372,33 @@ final class VectorGenerator {
         List<Member> members =
                 new ArrayList<>(chain.getState().getConfigurations().getNewest().members());
         Ed25519 newcomerKey = Ed25519.generate();
+        Ed25519 newcomerAdminKey = Ed25519.generate();
         members.set(
                 1,
                 new Member(
                         "newcomer",
-                        Ed25519.generate().getPublicKey(),
-                        newcomerKey.getPublicKey(),
+                        newcomerAdminKey.getPublicKey(), newcomerKey.getPublicKey(),
                         Bytes.EMPTY,
                         members.get(1).addresses()));
         chain.activateConfiguration(members, List.of(new ClientId(2, 7)));
         cluster.signingKeys.set(1, newcomerKey);
+        cluster.adminKeys.set(1, newcomerAdminKey);
         chain.appendEntries(7, 20);
+    }
+
+    /** Restarts the shard from a lock above its checkpoint, without a later block that had a receipt. */
+    private void writeRecoveryCases() throws IOException {
+        long certifiedHeight = chain.getHeight();
+        chain.appendEntries(1, 20);
+        addReceipt("locked-at-recovery", TestLogs.createReceipts(chain).getLast(), true);
+        Bundle lost = chain.signBundle(PRODUCER, chain.createEntries(1, 20));
+        BlockHeader header = chain.buildBlock(chain.getState().getHeader().leadership(), List.of(), List.of(lost), Handover.NONE).header();
+        CertifiedCheckpoint certified = new CertifiedHeader(header, cluster.sign(header.toCheckpoint().getSignedMessage(), 3)).toCertifiedCheckpoint();
+        // The proof of a tree's last leaf is the frontier before it.
+        Receipt receipt = new Receipt(header.treeSize() - 1, lost.getLeaf(0), chain.getState().getFrontier().roots().reversed(), certified);
+        addReceipt("beyond-the-recovery-point", receipt, false);
+        chain.appendRecords(List.of(chain.signRecovery(certifiedHeight)));
+        chain.appendEntries(1, 20);
     }
 
     private void writeConfigurationCases() throws IOException {

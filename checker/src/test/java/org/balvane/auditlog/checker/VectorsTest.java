@@ -72,9 +72,9 @@ final class VectorsTest {
         "v2/upgraded, 23",
         "v3/new, 27",
         "v3/upgraded, 27",
-        "v4/new, 31",
-        "v4/upgraded, 31",
-        "v4/previous, 31"
+        "v4/new, 33",
+        "v4/upgraded, 33",
+        "v4/previous, 33"
     })
     void acceptsLogsOfLaterLedgerVersions(String set, int leafCount) throws IOException {
         assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())

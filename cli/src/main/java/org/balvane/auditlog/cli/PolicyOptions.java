@@ -41,7 +41,7 @@ public final class PolicyOptions {
             settings.put(HistoryPolicy.RANGE_BYTES_SETTING, (long) FormatException.checkRange(
                     "--range-bytes", rangeBytes, HistoryPolicy.MIN_RANGE_BYTES, HistoryPolicy.MAX_RANGE_BYTES));
         }
-        return new ConfigurationExtension(extension.retired(), settings);
+        return new ConfigurationExtension(extension.retired(), settings, extension.recoveryPoints());
     }
 
     private static long parseMillis(String text) {

@@ -16,6 +16,7 @@ public final class ConfigurationChain {
     private final Hash genesisHash;
     private final List<SignedConfiguration> successors;
     private final List<EncodedEpoch> encodedEpochs;
+    private final List<Configuration> recoveries;
     private final Hash newestHash;
     private final SignatureVerifier verifier;
 
@@ -32,6 +33,7 @@ public final class ConfigurationChain {
         this.genesisHash = genesisHash;
         this.successors = successors;
         this.encodedEpochs = encodedEpochs;
+        this.recoveries = successors.stream().map(SignedConfiguration::configuration).filter(next -> !next.extension().recoveryPoints().isEmpty()).toList();
         this.newestHash = successors.isEmpty()
                 ? genesisHash
                 : successors.getLast().configuration().computeHash();
@@ -133,6 +135,18 @@ public final class ConfigurationChain {
             }
         }
         return chain;
+    }
+
+    /** Throws if a later epoch restarted the shard from a point that lacks the leaf which {@code checkpoint} has at {@code index}. */
+    public void verifyRetained(Checkpoint checkpoint, long index) throws VerificationException {
+        int shard = checkpoint.origin().shard();
+        for (Configuration recovery : recoveries) {
+            for (RecoveryPoint point : recovery.extension().recoveryPoints()) {
+            if (point.shard() == shard && recovery.epoch() > checkpoint.epoch() && !point.covers(checkpoint, index)) {
+                throw new VerificationException("the receipt is proof of a loss: index " + index + " of shard " + shard
+                        + " is beyond the recovery point of epoch " + recovery.epoch() + ", at height " + point.block().height());
+            }}
+        }
     }
 
     public Hash getGenesisHash() {

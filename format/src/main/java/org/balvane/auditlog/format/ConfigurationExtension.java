@@ -1,5 +1,6 @@
 package org.balvane.auditlog.format;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,9 @@ import java.util.TreeMap;
  *
  * @param retired the member numbers whose occupants have left
  * @param settings the policies that a quorum agreed on, by name. A new name needs no new encoding
+ * @param recoveryPoints where the shards that this configuration restarts continue
  */
-public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> settings) implements Encodable {
+public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> settings, List<RecoveryPoint> recoveryPoints) implements Encodable {
     public static final ConfigurationExtension EMPTY = ofSettings(Map.of());
 
     private static final int MAX_SETTING_COUNT = 64;
@@ -26,10 +28,11 @@ public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> 
             }
         });
         settings = Collections.unmodifiableSortedMap(new TreeMap<>(settings));
+        recoveryPoints = List.copyOf(recoveryPoints);
     }
 
     public static ConfigurationExtension ofSettings(Map<String, Long> settings) {
-        return new ConfigurationExtension(MemberSet.EMPTY, new TreeMap<>(settings));
+        return new ConfigurationExtension(MemberSet.EMPTY, new TreeMap<>(settings), List.of());
     }
 
     /** Reads an extension that is present, and therefore not empty. */
@@ -42,7 +45,7 @@ public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> 
         if (!List.copyOf(settings.entrySet()).equals(entries)) {
             throw new FormatException("the settings are " + entries + "; expected distinct names in ascending order");
         }
-        ConfigurationExtension extension = new ConfigurationExtension(retired, settings);
+        ConfigurationExtension extension = new ConfigurationExtension(retired, settings, decoder.readList("recovery point", Limits.MAX_SHARD_COUNT, RecoveryPoint::readFrom));
         if (extension.isEmpty()) {
             throw new FormatException("the configuration extension is present but empty");
         }
@@ -50,16 +53,25 @@ public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> 
     }
 
     public ConfigurationExtension withRetired(MemberSet newRetired) {
-        return new ConfigurationExtension(newRetired, settings);
+        return new ConfigurationExtension(newRetired, settings, recoveryPoints);
+    }
+
+    public ConfigurationExtension withRecoveryPoints(List<RecoveryPoint> newPoints) {
+        return new ConfigurationExtension(retired, settings, newPoints);
+    }
+
+    public @Nullable RecoveryPoint findRecoveryPoint(int shard) {
+        return recoveryPoints.stream().filter(point -> point.shard() == shard).findFirst().orElse(null);
     }
 
     public boolean isEmpty() {
-        return retired.isEmpty() && settings.isEmpty();
+        return retired.isEmpty() && settings.isEmpty() && recoveryPoints.isEmpty();
     }
 
     @Override
     public void writeTo(Encoder encoder) {
         encoder.write(retired).writeU32(settings.size());
         settings.forEach((name, value) -> encoder.writeString(name).writeI64(value));
+        encoder.writeList(recoveryPoints);
     }
 }

@@ -47,7 +47,7 @@ public final class TestCluster {
 
     /** Returns genesis with members that do not vote. No chain accepts it. */
     public Configuration createConfigurationWith(MemberSet retired) {
-        return chain.getNewest().withExtension(new ConfigurationExtension(retired, new TreeMap<>()));
+        return chain.getNewest().withExtension(ConfigurationExtension.EMPTY.withRetired(retired));
     }
 
     /** Signs {@code message} with the signing keys of the first {@code signerCount} members. */

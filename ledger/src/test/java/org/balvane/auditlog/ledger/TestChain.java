@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import org.balvane.auditlog.format.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -195,6 +196,14 @@ public final class TestChain {
                         .toList(),
                 current.revokedClients(),
                 current.extension().withRetired(current.extension().retired().union(removed)));
+    }
+
+    /** Returns a successor that restarts this shard from the checkpoint at {@code certifiedHeight}, and a lock on the newest block. */
+    public SignedConfiguration signRecovery(long certifiedHeight) {
+        Configuration current = getState().getConfigurations().getNewest();
+        RecoveryPoint point = new RecoveryPoint(shard, getState().getId(), getState(certifiedHeight).getHeader().treeSize(),
+                states.stream().skip(certifiedHeight).map(state -> state.getHeader().summary().treeRoot()).toList());
+        return signConfiguration(current.members(), current.revokedClients(), current.extension().withRecoveryPoints(List.of(point)));
     }
 
     /** Returns the readiness of {@code learner} in the open window. */

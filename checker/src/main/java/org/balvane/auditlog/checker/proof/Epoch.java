@@ -26,6 +26,7 @@ public final class Epoch {
 
     private static final int EXTENSION_FLAG = 0x8000;
     private static final int MEMBER_SET_LENGTH = 16;
+    private static final int RECOVERY_POINT_PREFIX_LENGTH = 62;
 
     final int number;
     final boolean hasExtension;
@@ -55,6 +56,10 @@ public final class Epoch {
             for (int settingCount = input.readU32(); settingCount > 0; settingCount--) {
                 skipStrings(input, 1);
                 input.readU64();
+            }
+            for (int pointCount = input.readU32(); pointCount > 0; pointCount--) {
+                input.readSlice(RECOVERY_POINT_PREFIX_LENGTH);
+                input.readSlice(input.readU32() * Hashes.LENGTH);
             }
         }
         message = createMessage(0, input.copyFrom(start));
@@ -89,7 +94,7 @@ public final class Epoch {
             output.writeInt(client.required("number").asInt());
         }
         if (json.has("extension")) {
-            // Every member of genesis votes.
+            // Genesis has no retired member and no recovery point.
             output.write(new byte[MEMBER_SET_LENGTH]);
             JsonNode settings = json.get("extension").required("settings");
             output.writeInt(settings.size());
@@ -97,6 +102,7 @@ public final class Epoch {
                 writeBytes(output, name.getBytes(UTF_8));
                 output.writeLong(settings.get(name).asLong());
             }
+            output.writeInt(0);
         }
         return new Epoch(new Input(ByteBuffer.wrap(bytes.toByteArray())));
     }

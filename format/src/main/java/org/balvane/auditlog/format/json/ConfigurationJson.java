@@ -1,5 +1,7 @@
 package org.balvane.auditlog.format.json;
 
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.balvane.auditlog.format.Decoder;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -53,13 +55,13 @@ public final class ConfigurationJson {
         this.revokedClients = revokedClients;
     }
 
-    record ExtensionJson(List<Integer> retired, SortedMap<String, Long> settings) {
+    record ExtensionJson(List<Integer> retired, SortedMap<String, Long> settings, List<String> recoveryPoints) {
         static ExtensionJson from(ConfigurationExtension extension) {
-            return new ExtensionJson(toList(extension.retired()), extension.settings());
+            return new ExtensionJson(toList(extension.retired()), extension.settings(), extension.recoveryPoints().stream().map(point -> point.encode().toBase64()).toList());
         }
 
         ConfigurationExtension toExtension() {
-            return new ConfigurationExtension(toSet(retired), settings);
+            return new ConfigurationExtension(toSet(retired), settings, recoveryPoints.stream().map(text -> Decoder.decode(Bytes.fromBase64(text), RecoveryPoint::readFrom)).toList());
         }
 
         private static List<Integer> toList(MemberSet members) {

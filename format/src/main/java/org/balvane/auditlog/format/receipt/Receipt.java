@@ -34,6 +34,7 @@ public record Receipt(long index, Leaf leaf, List<Hash> proof, CertifiedCheckpoi
     public void verify(ConfigurationChain chain) throws VerificationException {
         verifyInclusion();
         certified.verify(chain, getShard());
+        chain.verifyRetained(certified.checkpoint(), index);
     }
 
     /** Verifies the inclusion proof alone, for a caller that has verified {@link #certified} already. */

@@ -1,0 +1,33 @@
+package org.balvane.auditlog.format;
+
+import java.util.List;
+
+/**
+ * The block from which the admin keys restart a shard that has lost a quorum's disks.
+ *
+ * @param block the highest lock or checkpoint that any surviving copy proves
+ * @param certifiedSize the tree size of the highest surviving checkpoint
+ * @param treeRoots the roots from that checkpoint's to that of {@code block}
+ */
+public record RecoveryPoint(int shard, BlockId block, long certifiedSize, List<Hash> treeRoots) implements Encodable {
+    public static final int MAX_ROOT_COUNT = 1024;
+
+    public RecoveryPoint {
+        FormatException.checkRange("tree root count", treeRoots.size(), 1, MAX_ROOT_COUNT);
+        treeRoots = List.copyOf(treeRoots);
+    }
+
+    public static RecoveryPoint readFrom(Decoder decoder) {
+        return new RecoveryPoint(decoder.readU16(), BlockId.readFrom(decoder), decoder.readU64(), decoder.readList("tree root", MAX_ROOT_COUNT, Decoder::readHash));
+    }
+
+    /** Returns whether the restarted log holds the leaf that {@code checkpoint}, of an earlier epoch, has at {@code index}. */
+    public boolean covers(Checkpoint checkpoint, long index) {
+        return index < certifiedSize || treeRoots.contains(checkpoint.treeRoot());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeU16(shard).write(block).writeI64(certifiedSize).writeList(treeRoots);
+    }
+}
