@@ -395,7 +395,7 @@ final class VectorGenerator {
         BlockHeader header = chain.buildBlock(chain.getState().getHeader().leadership(), List.of(), List.of(lost), Handover.NONE).header();
         CertifiedCheckpoint certified = new CertifiedHeader(header, cluster.sign(header.toCheckpoint().getSignedMessage(), 3)).toCertifiedCheckpoint();
         // The proof of a tree's last leaf is the frontier before it.
-        Receipt receipt = new Receipt(header.treeSize() - 1, lost.getLeaf(0), chain.getState().getFrontier().roots().reversed(), certified);
+        Receipt receipt = new Receipt(header.treeSize() - 1, lost.getLeaf(0), chain.getState().getFrontier().subtreeRoots().reversed(), certified);
         addReceipt("beyond-the-recovery-point", receipt, false);
         chain.appendRecords(List.of(chain.signRecovery(certifiedHeight)));
         chain.appendEntries(1, 20);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli;
 
+import org.balvane.auditlog.cli.membership.RecoveryCommand;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -64,6 +65,7 @@ import picocli.CommandLine.Command;
             UpgradeCommand.class,
             CheckCommand.class,
             DataCommand.class,
+            RecoveryCommand.class,
             RenewCommand.class,
             SealingCommand.class,
             ArchiveCommand.class,

@@ -71,6 +71,7 @@ final class ReplicaSession implements AutoCloseable {
     private final CustodyService custody;
     private final LookupIndex lookupIndex;
     private final UpgradeConsentFile consentFile;
+    private final RestartOrder restartOrder;
     private int leader = -1;
     private @Nullable RevokedCertificates revokedCertificates;
 
@@ -82,7 +83,8 @@ final class ReplicaSession implements AutoCloseable {
             LogStore store,
             RangeStore ranges,
             LookupIndex lookupIndex,
-            CopyMarkerRenewer markerRenewer) {
+            CopyMarkerRenewer markerRenewer, RestartOrder restartOrder) {
+ this.restartOrder = restartOrder;
         this.lookupIndex = lookupIndex;
         this.context = context;
         this.dispatcher = dispatcher;
@@ -109,6 +111,7 @@ final class ReplicaSession implements AutoCloseable {
                 new MeasuredStore(disk, context.metrics()),
                 new Listener(stored.intact()),
                 stored);
+        restartOrder.applyTo(replica);
         health = new ReplicaHealth(replica, settings.member(), context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
                 new ReplicaAdapter(
@@ -164,6 +167,7 @@ final class ReplicaSession implements AutoCloseable {
                 onFailure);
         CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
         marker.checkOriginal();
+        RestartOrder restartOrder = new RestartOrder(context);
         RangeStore ranges = new RangeStore(
                 context.files().getDataDirectory(),
                 context.files().getSettings().member(),
@@ -186,7 +190,7 @@ final class ReplicaSession implements AutoCloseable {
             return CompletableFuture.supplyAsync(
                             () -> {
                                 ReplicaSession session = new ReplicaSession(
-                                        context, dispatcher, host, store, ranges, lookupIndex, markerRenewer);
+                                        context, dispatcher, host, store, ranges, lookupIndex, markerRenewer, restartOrder);
                                 lookupIndex.start();
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
@@ -368,6 +372,7 @@ final class ReplicaSession implements AutoCloseable {
             health.recordCheckpoint();
             enforceRevocations(state);
             trustChangingMembers(state);
+            restartOrder.onCheckpoint(state);
             service.onCheckpoint(blocks, certified);
             custody.onCheckpoint(state);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());

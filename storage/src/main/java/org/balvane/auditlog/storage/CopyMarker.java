@@ -48,26 +48,18 @@ public final class CopyMarker {
 
     /** Accepts a copy from which no vote is missing. Throws if a node runs on it. */
     public void confirmMove() throws IOException {
-        try (DirectoryLock _ = lockDirectory()) {
+        try (DirectoryLock _ = DirectoryLock.acquireForOperator(layout)) {
             write();
         }
     }
 
     /** Makes the next start treat the directory as a lost disk, but keep its blocks. Throws if a node runs on it. */
     public void confirmRestore() throws IOException {
-        try (DirectoryLock _ = lockDirectory()) {
+        try (DirectoryLock _ = DirectoryLock.acquireForOperator(layout)) {
             AtomicFiles.write(layout.getRestoreRecord(), "");
+            disk.delete(layout.getRestartOrder());
             write();
         }
-    }
-
-    private DirectoryLock lockDirectory() throws IOException {
-        // A backup may omit the lock file and empty directories, and the node's account may not be the caller's.
-        AtomicFiles.createSharedDirectories(layout.getTemporaryDirectory());
-        if (!Files.exists(layout.getLockFile())) {
-            AtomicFiles.write(layout.getLockFile(), "");
-        }
-        return DirectoryLock.acquire(layout);
     }
 
     private void write() throws IOException {

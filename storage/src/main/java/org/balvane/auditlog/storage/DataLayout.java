@@ -32,6 +32,11 @@ record DataLayout(Path directory) {
         return directory.resolve("restored");
     }
 
+    /** Exists from the operator's order to restart the shard until the node has activated that configuration. */
+    Path getRestartOrder() {
+        return directory.resolve("restart");
+    }
+
     Path getSealRequestFile() {
         return directory.resolve("seal-request");
     }

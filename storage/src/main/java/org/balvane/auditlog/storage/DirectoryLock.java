@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.json.AtomicFiles;
+import java.nio.file.Files;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -30,6 +32,15 @@ final class DirectoryLock implements Closeable {
                     layout.directory().toString(), null, "the data directory is in use by another node");
         }
         return lock;
+    }
+
+    /** A backup may omit the lock file and empty directories, and the node's account may not be the caller's. */
+    static DirectoryLock acquireForOperator(DataLayout layout) throws IOException {
+        AtomicFiles.createSharedDirectories(layout.getTemporaryDirectory());
+        if (!Files.exists(layout.getLockFile())) {
+            AtomicFiles.write(layout.getLockFile(), "");
+        }
+        return acquire(layout);
     }
 
     static @Nullable DirectoryLock tryAcquire(DataLayout layout) throws IOException {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.membership;
 
+import java.util.TreeMap;
+import org.balvane.auditlog.format.RecoveryPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,6 +44,9 @@ final class ProposedChanges {
             paramLabel = "M",
             description = "Retire member M. With --add-member, this replaces it.")
     private List<Integer> removedMembers = List.of();
+
+    @Option(names = "--recover", arity = "1..*", paramLabel = "REPORT", description = "Restart the shards of these outputs of 'recovery report', from the highest point that they prove.")
+    private List<Path> reportFiles = List.of();
 
     @Option(names = "--move", paramLabel = "M:S=HOST:PORT", description = "Move member M's node of shard S.")
     private Map<String, String> addressesByNode = Map.of();
@@ -89,7 +94,7 @@ final class ProposedChanges {
                 members,
                 updateAuditors(current),
                 List.copyOf(revoked),
-                policy.applyTo(current.extension()).withRetired(retired)));
+                policy.applyTo(current.extension()).withRetired(retired).withRecoveryPoints(selectRecoveryPoints(chain))));
     }
 
     private List<Member> updateMembers(ConfigurationChain chain) throws IOException {
@@ -173,6 +178,15 @@ final class ProposedChanges {
                         + (lastEpoch + 1) + "; " + remedy);
             }
         }
+    }
+
+    private List<RecoveryPoint> selectRecoveryPoints(ConfigurationChain chain) throws IOException {
+        Map<Integer, List<SurvivorReport>> reportsByShard = new TreeMap<>();
+        for (Path file : reportFiles) {
+            SurvivorReport report = SurvivorReport.read(file, chain);
+            reportsByShard.computeIfAbsent(report.getShard(), _ -> new ArrayList<>()).add(report);
+        }
+        return reportsByShard.values().stream().map(SurvivorReport::selectPoint).toList();
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

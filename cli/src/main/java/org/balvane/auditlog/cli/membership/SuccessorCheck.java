@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -17,5 +18,19 @@ final class SuccessorCheck {
         Replacements.checkSuccessor(chain.getNewest(), successor).checkNewAuthorities(chain, successor);
         new VoterChange(chain.getNewest(), successor).checkAddresses();
         Descriptors.checkDeployable(successor);
+        if (!successor.extension().recoveryPoints().isEmpty()) {
+            checkRecovery(chain.getNewest(), successor);
+        }
+    }
+
+    /** The keys that the lost disks held must end with their epoch. Nothing may delay that epoch's last block, since the shard takes no append until then. */
+    private static void checkRecovery(Configuration previous, Configuration successor) {
+        MemberSet rotated = previous.getVoters().filter(member -> !previous.members().get(member).signingKey().equals(successor.members().get(member).signingKey()));
+        if (rotated.size() < previous.getQuorum()) {
+            throw new FormatException("the recovery rotates the signing keys of members " + rotated + "; expected at least " + previous.getQuorum() + ", with 'member rotate' and --member");
+        }
+        if (!new VoterChange(previous, successor).isEmpty() || !Replacements.checkSuccessor(previous, successor).members().isEmpty()) {
+            throw new FormatException("the recovery also changes the members; expected that in a later proposal");
+        }
     }
 }

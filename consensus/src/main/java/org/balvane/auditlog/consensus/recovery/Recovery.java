@@ -114,6 +114,11 @@ public final class Recovery {
         return rolledBack && root.epoch() <= recoveredEpoch && root.term() <= recoveredTerm;
     }
 
+    /** Returns whether this node and the peers that have answered from its epoch or an earlier one are a quorum, intact or not. */
+    boolean hasHeardQuorum() {
+        return answered.size() + 1 >= context.getQuorum();
+    }
+
     public long getRecoveredHealthMillis() {
         return recoveredHealthMillis;
     }

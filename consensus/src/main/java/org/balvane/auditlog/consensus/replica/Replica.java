@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.replica;
 
+import org.balvane.auditlog.consensus.recovery.ShardRestart;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -192,6 +193,7 @@ public final class Replica {
     private final VoteRequester voteRequester;
     private final FreshnessCheck freshness;
     private final Learner learner;
+    private final ShardRestart restart;
     private @Nullable StoredState unloaded;
 
     @SuppressWarnings("NullAway") // The two method references are only called after construction.
@@ -339,6 +341,7 @@ public final class Replica {
                 commitVoter,
                 checkpointVoter,
                 checkpointTally);
+        restart = new ShardRestart(context, timeouts, tree, votes, terms, recovery, records::publish);
         learner = new Learner(context, timeouts, progress, tree);
         freshness = new FreshnessCheck(context, timeouts, tree, votes);
     }
@@ -415,7 +418,10 @@ public final class Replica {
                 estimator.recordHeartbeat(sender, heartbeat, host.getPacketCounts(sender), context.getTimeMillis());
                 peers.recordStatus(sender, heartbeat.bootId(), heartbeat.committedHeight());
             }
-            case Prepare vote -> prepareTally.onVote(sender, vote, true);
+            case Prepare vote -> {
+ restart.onPrepare(sender, vote);
+ prepareTally.onVote(sender, vote, true);
+ }
             case EarlyPrepare vote -> prepareTally.onVote(sender, new Prepare(vote.block(), vote.signature()), false);
             case Commit vote -> commitVoter.onCommit(sender, vote);
             case CheckpointVote vote -> checkpointTally.onVote(sender, vote);
@@ -480,6 +486,11 @@ public final class Replica {
             }
         }
         context.finishEvent();
+    }
+
+    /** Restarts the shard from the recovery point of {@code order}, which the caller has verified. Only the operator may cause this. */
+    public void restartShard(SignedConfiguration order) {
+        restart.setOrder(order);
     }
 
     /** Makes the next block the last of this term. Returns false unless this node leads. */
@@ -565,8 +576,7 @@ public final class Replica {
 
     private boolean isAvailable() {
         return context.isRecovered()
-                && context.isVoter()
-                && !lagging.isSet()
+                && context.isVoter() && !restart.isActive() && !lagging.isSet()
                 && progress.getReachable().size() + 1 >= context.getQuorum();
     }
 
@@ -650,6 +660,7 @@ public final class Replica {
         uplink.tick();
         lagging.update(progress.classify(tree.getRootHeight()) != PeerState.CURRENT);
         learner.tick();
+        restart.tick();
         retransmitter.tick();
         voteRequester.tick();
         forwarder.tick();

@@ -177,6 +177,13 @@ public final class TermKeeper {
         }
     }
 
+    /** Enters a {@code term} that a quorum of admin keys has determined, unless this node has reached it. */
+    public void enterWithoutProof(long term) {
+        if (votes.getTerm() < term) {
+            enter(votes.get().withTerm(term), Handover.CONFIGURATION);
+        }
+    }
+
     /** Enters the epoch of the committee, which {@code checkpoint} activated. */
     public void enterEpoch(CertifiedHeader checkpoint) {
         if (votes.get().epoch() < context.getEpoch()) {

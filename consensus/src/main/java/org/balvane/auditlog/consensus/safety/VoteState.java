@@ -78,6 +78,10 @@ public record VoteState(
         return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds);
     }
 
+    VoteState withTerm(long newTerm) {
+        return new VoteState(epoch, newTerm, null, lock, earlyTip, earlyHeaders, evidence, epochEnds);
+    }
+
     public VoteState withLock(@Nullable PrepareCertificate newLock) {
         return new VoteState(epoch, term, proof, newLock, earlyTip, earlyHeaders, evidence, epochEnds);
     }

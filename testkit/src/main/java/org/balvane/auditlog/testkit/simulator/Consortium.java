@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.format.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -123,6 +124,14 @@ public final class Consortium {
     void rotateKeys(MemberSet rotated) {
         signSuccessor(createRotation(rotated));
         rotationCount++;
+    }
+
+    /** Signs and returns a successor that restarts a shard from {@code point}, and rotates every key. */
+    SignedConfiguration signRecovery(RecoveryPoint point) {
+        Configuration next = createRotation(newest.getNewest().getVoters());
+        signSuccessor(next.withExtension(next.extension().withRecoveryPoints(List.of(point))));
+        rotationCount++;
+        return newest.getSuccessors().getLast();
     }
 
     /** Signs a successor with {@code voters}. The numbers that it skips are retired. */

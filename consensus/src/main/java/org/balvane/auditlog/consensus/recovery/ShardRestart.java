@@ -1,0 +1,115 @@
+package org.balvane.auditlog.consensus.recovery;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.TermKeeper;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.timing.Timeouts;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Signer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restarts a shard that has lost a quorum's disks, on the operator's order. The node counts as intact once it is locked on the order's recovery
+ * point. Ordinary consensus then logs the order, which ends the epoch.
+ */
+public final class ShardRestart {
+    /** Far more terms than the lost disks can have seen, so that no certificate of theirs outranks a new one, and no leader repeats a term. */
+    private static final long TERM_GAP = 1 << 20;
+
+    private final Context context;
+    private final Timeouts timeouts;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final TermKeeper terms;
+    private final Recovery recovery;
+    private final Consumer<ControlRecord> publisher;
+
+    /** Each member's newest vote for a root. An archive has no prepare certificate, which an election needs, so the nodes sign one anew. */
+    private final Map<Integer, Prepare> rootVotes = new HashMap<>();
+
+    private @Nullable SignedConfiguration order;
+    private long sentMillis = Context.NEVER;
+
+    public ShardRestart(Context context, Timeouts timeouts, BlockTree tree, VoteJournal votes, TermKeeper terms, Recovery recovery, Consumer<ControlRecord> publisher) {
+        this.context = context;
+        this.timeouts = timeouts;
+        this.tree = tree;
+        this.votes = votes;
+        this.terms = terms;
+        this.recovery = recovery;
+        this.publisher = publisher;
+    }
+
+    public void setOrder(SignedConfiguration newOrder) {
+        order = newOrder;
+    }
+
+    /** A receipt of this time would be beyond the recovery point, so the node takes no append. */
+    public boolean isActive() {
+        return order != null && context.getEpoch() < order.configuration().epoch();
+    }
+
+    public void onPrepare(int sender, Prepare vote) {
+        if (isActive()) {
+            rootVotes.put(sender, vote);
+        }
+    }
+
+    public void tick() {
+        RecoveryPoint point = order == null ? null : order.configuration().extension().findRecoveryPoint(context.config.shard());
+        if (point == null || order == null || !isActive() || !context.isVoter()) {
+            return;
+        }
+        if (!hasReached(point.block())) {
+            certifyRoot(point.block());
+        } else if (recovery.hasHeardQuorum()) {
+            // Once the shard has left this epoch, no quorum answers from it, so an old order has no effect.
+            terms.enterWithoutProof(point.block().term() + TERM_GAP);
+            votes.trustBlankDisk();
+            votes.allowWrites();
+        }
+        if (context.isRecovered() && context.getEpoch() + 1 == order.configuration().epoch()) {
+            publisher.accept(tree.getRoot().createSuccessorRecord(order));
+        }
+    }
+
+    private boolean hasReached(BlockId point) {
+        PrepareCertificate lock = votes.get().lock();
+        BlockId root = tree.getRoot().getId();
+        return lock == null
+                ? context.getEpoch() > point.epoch() && tree.getRoot().isEpochClosed()
+                : !point.isAfter(lock.block()) && !root.isAfter(lock.block());
+    }
+
+    private void certifyRoot(BlockId point) {
+        BlockId root = tree.getRoot().getId();
+        Signer signer = context.findSigner(context.getCommittee().configuration());
+        if (signer == null || point.isAfter(root) || context.getTimeMillis() - sentMillis < timeouts.getRetransmissionMillis()) {
+            return;
+        }
+        sentMillis = context.getTimeMillis();
+        Prepare own = new Prepare(root, signer.sign(root.getPrepareMessage(context.getOrigin())));
+        context.broadcast(own);
+        rootVotes.put(context.self, own);
+        Map<Integer, Signature> signatures = new HashMap<>();
+        rootVotes.forEach((member, vote) -> {
+            if (vote.block().equals(root) && context.getCommittee().isSignedBy(member, root.getPrepareMessage(context.getOrigin()), vote.signature())) {
+                signatures.put(member, vote.signature());
+            }
+        });
+        if (signatures.size() >= context.getQuorum()) {
+            votes.raiseLock(new PrepareCertificate(root, MemberSignatures.of(signatures)));
+        }
+    }
+}

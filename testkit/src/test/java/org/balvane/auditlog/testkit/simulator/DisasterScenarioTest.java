@@ -1,0 +1,102 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.balvane.auditlog.consensus.safety.VoteState;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The checkers hold the restarted shard to every earlier receipt. See journal/disaster-recovery.md. */
+class DisasterScenarioTest {
+    @ParameterizedTest
+    @CsvSource({"4, 1", "4, 2", "4, 3", "4, 4", "7, 1", "7, 2", "7, 3", "16, 1", "45, 1"})
+    void shardThatLostHalfOfItsDisksRestartsWithEveryReceipt(int memberCount, long seed) {
+        Scenario scenario = start(Scenario.createSettings(memberCount, seed));
+        SignedConfiguration order = loseDisks(scenario, MemberSet.ofAll(memberCount / 2));
+
+        restartNodes(scenario, MemberSet.ofAll(scenario.settings.getQuorum()), order);
+
+        Scenario.printMeasurement("restart of " + memberCount + " members, ms", scenario.waitForReceipt());
+        assertThat(scenario.shard.getNewestHeader().epoch()).isOne();
+        scenario.simulation.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HIDE_LOCKS", "EQUIVOCATE", "SILENCE"})
+    void liarsDoNotPreventARestart(Lie lie) {
+        Settings settings = Scenario.createSettings(10);
+        settings.liars = MemberSet.of(8, 9);
+        Scenario scenario = start(settings);
+        SignedConfiguration order = loseDisks(scenario, MemberSet.ofAll(4));
+        scenario.shard.setLies(Set.of(lie));
+
+        restartNodes(scenario, MemberSet.ofAll(10), order);
+
+        scenario.waitForReceipt();
+        scenario.simulation.healAndVerify();
+    }
+
+    @Test
+    void shardWaitsForACopyOfTheRecoveryPoint() {
+        Scenario scenario = start(Scenario.createSettings(7));
+        SignedConfiguration order = loseDisks(scenario, MemberSet.ofAll(5));
+
+        restartNodes(scenario, MemberSet.ofAll(5), order);
+        scenario.runFor(10_000);
+
+        assertThat(scenario.shard.getNodes()).noneMatch(node -> node.getDisk().isIntact());
+    }
+
+    @Test
+    void repeatedOrderDoesNotMakeAnotherLostDiskIntact() {
+        Scenario scenario = start(Scenario.createSettings(4));
+        SignedConfiguration order = loseDisks(scenario, MemberSet.ofAll(2));
+        restartNodes(scenario, MemberSet.ofAll(4), order);
+        scenario.waitForReceipt();
+        scenario.runFor(2000);
+
+        scenario.shard.crash(3);
+        scenario.shard.wipeDisk(0);
+        restartNodes(scenario, MemberSet.of(0), order);
+        scenario.runFor(10_000);
+
+        assertThat(scenario.shard.getDisk(0).isIntact()).isFalse();
+    }
+
+    private static Scenario start(Settings settings) {
+        settings.bundleIntervalMillis = 30;
+        return new Scenario(settings);
+    }
+
+    /** Cuts the power of all nodes, and returns the order to restart from the highest lock of an honest survivor. */
+    private static SignedConfiguration loseDisks(Scenario scenario, MemberSet lost) {
+        MemberSet all = MemberSet.ofAll(scenario.settings.memberCount);
+        all.forEach(scenario.shard::crash);
+        lost.forEach(scenario.shard::wipeDisk);
+        BlockId highest = Arrays.stream(all.subtract(lost).subtract(scenario.settings.liars).toArray())
+                .mapToObj(member -> VoteState.decode(scenario.shard.getDisk(member).getVoteState()))
+                .map(votes -> Objects.requireNonNull(votes.lock()).block())
+                .max(BlockId.ORDER)
+                .orElseThrow();
+        return scenario.simulation.getConsortium().signRecovery(new RecoveryPoint(0, highest, 0, List.of(Hash.ZERO)));
+    }
+
+
+    private static void restartNodes(Scenario scenario, MemberSet members, SignedConfiguration order) {
+        for (int member : members) {
+            scenario.shard.start(member);
+            scenario.shard.getNode(member).getReplica().restartShard(order);
+        }
+    }
+}
