@@ -66,8 +66,11 @@ public final class ConfigurationChanges {
         subtract(next.revokedClients(), previous.revokedClients()).forEach(client -> changes.add(client + ": revoked"));
         subtract(previous.revokedClients(), next.revokedClients())
                 .forEach(client -> changes.add(client + ": no longer revoked"));
-        next.extension().recoveryPoints().forEach(point -> changes.add("shard " + point.shard() + ": restarts after a disaster from height " + point.block().height()
-                + " of term " + point.block().term() + ", with at least " + point.certifiedSize() + " entries; any later entry is lost"));
+        next.extension()
+                .recoveryPoints()
+                .forEach(point -> changes.add("shard " + point.shard() + ": restarts after a disaster from height "
+                        + point.block().height() + " of term " + point.block().term() + ", with at least "
+                        + point.certifiedSize() + " entries; any later entry is lost"));
         Map<String, Long> oldSettings = previous.extension().settings();
         Map<String, Long> newSettings = next.extension().settings();
         newSettings.forEach((name, value) -> {

@@ -377,7 +377,8 @@ final class VectorGenerator {
                 1,
                 new Member(
                         "newcomer",
-                        newcomerAdminKey.getPublicKey(), newcomerKey.getPublicKey(),
+                        newcomerAdminKey.getPublicKey(),
+                        newcomerKey.getPublicKey(),
                         Bytes.EMPTY,
                         members.get(1).addresses()));
         chain.activateConfiguration(members, List.of(new ClientId(2, 7)));
@@ -392,10 +393,18 @@ final class VectorGenerator {
         chain.appendEntries(1, 20);
         addReceipt("locked-at-recovery", TestLogs.createReceipts(chain).getLast(), true);
         Bundle lost = chain.signBundle(PRODUCER, chain.createEntries(1, 20));
-        BlockHeader header = chain.buildBlock(chain.getState().getHeader().leadership(), List.of(), List.of(lost), Handover.NONE).header();
-        CertifiedCheckpoint certified = new CertifiedHeader(header, cluster.sign(header.toCheckpoint().getSignedMessage(), 3)).toCertifiedCheckpoint();
+        BlockHeader header = chain.buildBlock(
+                        chain.getState().getHeader().leadership(), List.of(), List.of(lost), Handover.NONE)
+                .header();
+        CertifiedCheckpoint certified = new CertifiedHeader(
+                        header, cluster.sign(header.toCheckpoint().getSignedMessage(), 3))
+                .toCertifiedCheckpoint();
         // The proof of a tree's last leaf is the frontier before it.
-        Receipt receipt = new Receipt(header.treeSize() - 1, lost.getLeaf(0), chain.getState().getFrontier().subtreeRoots().reversed(), certified);
+        Receipt receipt = new Receipt(
+                header.treeSize() - 1,
+                lost.getLeaf(0),
+                chain.getState().getFrontier().subtreeRoots().reversed(),
+                certified);
         addReceipt("beyond-the-recovery-point", receipt, false);
         chain.appendRecords(List.of(chain.signRecovery(certifiedHeight)));
         chain.appendEntries(1, 20);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli;
 
-import org.balvane.auditlog.cli.membership.RecoveryCommand;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +26,7 @@ import org.balvane.auditlog.cli.membership.AuditorCommand;
 import org.balvane.auditlog.cli.membership.ConfigurationCommand;
 import org.balvane.auditlog.cli.membership.GenesisCommand;
 import org.balvane.auditlog.cli.membership.MemberCommand;
+import org.balvane.auditlog.cli.membership.RecoveryCommand;
 import org.balvane.auditlog.cli.membership.RevocationCommand;
 import org.balvane.auditlog.cli.operations.CheckCommand;
 import org.balvane.auditlog.cli.operations.DataCommand;

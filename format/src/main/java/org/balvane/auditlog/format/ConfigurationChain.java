@@ -33,7 +33,10 @@ public final class ConfigurationChain {
         this.genesisHash = genesisHash;
         this.successors = successors;
         this.encodedEpochs = encodedEpochs;
-        this.recoveries = successors.stream().map(SignedConfiguration::configuration).filter(next -> !next.extension().recoveryPoints().isEmpty()).toList();
+        this.recoveries = successors.stream()
+                .map(SignedConfiguration::configuration)
+                .filter(next -> !next.extension().recoveryPoints().isEmpty())
+                .toList();
         this.newestHash = successors.isEmpty()
                 ? genesisHash
                 : successors.getLast().configuration().computeHash();
@@ -142,10 +145,14 @@ public final class ConfigurationChain {
         int shard = checkpoint.origin().shard();
         for (Configuration recovery : recoveries) {
             for (RecoveryPoint point : recovery.extension().recoveryPoints()) {
-            if (point.shard() == shard && recovery.epoch() > checkpoint.epoch() && !point.covers(checkpoint, index)) {
-                throw new VerificationException("the receipt is proof of a loss: index " + index + " of shard " + shard
-                        + " is beyond the recovery point of epoch " + recovery.epoch() + ", at height " + point.block().height());
-            }}
+                if (point.shard() == shard
+                        && recovery.epoch() > checkpoint.epoch()
+                        && !point.covers(checkpoint, index)) {
+                    throw new VerificationException("the receipt is proof of a loss: index " + index + " of shard "
+                            + shard + " is beyond the recovery point of epoch " + recovery.epoch() + ", at height "
+                            + point.block().height());
+                }
+            }
         }
     }
 

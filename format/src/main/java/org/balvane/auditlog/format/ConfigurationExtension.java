@@ -1,11 +1,11 @@
 package org.balvane.auditlog.format;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link Configuration} that needs ledger version 4. An empty one is not encoded, so it changes no hash.
@@ -14,7 +14,8 @@ import java.util.TreeMap;
  * @param settings the policies that a quorum agreed on, by name. A new name needs no new encoding
  * @param recoveryPoints where the shards that this configuration restarts continue
  */
-public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> settings, List<RecoveryPoint> recoveryPoints) implements Encodable {
+public record ConfigurationExtension(
+        MemberSet retired, SortedMap<String, Long> settings, List<RecoveryPoint> recoveryPoints) implements Encodable {
     public static final ConfigurationExtension EMPTY = ofSettings(Map.of());
 
     private static final int MAX_SETTING_COUNT = 64;
@@ -45,7 +46,8 @@ public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> 
         if (!List.copyOf(settings.entrySet()).equals(entries)) {
             throw new FormatException("the settings are " + entries + "; expected distinct names in ascending order");
         }
-        ConfigurationExtension extension = new ConfigurationExtension(retired, settings, decoder.readList("recovery point", Limits.MAX_SHARD_COUNT, RecoveryPoint::readFrom));
+        ConfigurationExtension extension = new ConfigurationExtension(
+                retired, settings, decoder.readList("recovery point", Limits.MAX_SHARD_COUNT, RecoveryPoint::readFrom));
         if (extension.isEmpty()) {
             throw new FormatException("the configuration extension is present but empty");
         }
@@ -61,7 +63,10 @@ public record ConfigurationExtension(MemberSet retired, SortedMap<String, Long> 
     }
 
     public @Nullable RecoveryPoint findRecoveryPoint(int shard) {
-        return recoveryPoints.stream().filter(point -> point.shard() == shard).findFirst().orElse(null);
+        return recoveryPoints.stream()
+                .filter(point -> point.shard() == shard)
+                .findFirst()
+                .orElse(null);
     }
 
     public boolean isEmpty() {

@@ -18,7 +18,11 @@ public record RecoveryPoint(int shard, BlockId block, long certifiedSize, List<H
     }
 
     public static RecoveryPoint readFrom(Decoder decoder) {
-        return new RecoveryPoint(decoder.readU16(), BlockId.readFrom(decoder), decoder.readU64(), decoder.readList("tree root", MAX_ROOT_COUNT, Decoder::readHash));
+        return new RecoveryPoint(
+                decoder.readU16(),
+                BlockId.readFrom(decoder),
+                decoder.readU64(),
+                decoder.readList("tree root", MAX_ROOT_COUNT, Decoder::readHash));
     }
 
     /** Returns whether the restarted log holds the leaf that {@code checkpoint}, of an earlier epoch, has at {@code index}. */

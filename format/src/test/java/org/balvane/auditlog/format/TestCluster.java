@@ -3,7 +3,6 @@ package org.balvane.auditlog.format;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Real keys and a genesis for tests. Addresses and TLS authorities are placeholders. */

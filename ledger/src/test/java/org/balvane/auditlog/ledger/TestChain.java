@@ -1,6 +1,5 @@
 package org.balvane.auditlog.ledger;
 
-import org.balvane.auditlog.format.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -38,6 +37,7 @@ import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Readiness;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
@@ -201,9 +201,16 @@ public final class TestChain {
     /** Returns a successor that restarts this shard from the checkpoint at {@code certifiedHeight}, and a lock on the newest block. */
     public SignedConfiguration signRecovery(long certifiedHeight) {
         Configuration current = getState().getConfigurations().getNewest();
-        RecoveryPoint point = new RecoveryPoint(shard, getState().getId(), getState(certifiedHeight).getHeader().treeSize(),
-                states.stream().skip(certifiedHeight).map(state -> state.getHeader().summary().treeRoot()).toList());
-        return signConfiguration(current.members(), current.revokedClients(), current.extension().withRecoveryPoints(List.of(point)));
+        RecoveryPoint point = new RecoveryPoint(
+                shard,
+                getState().getId(),
+                getState(certifiedHeight).getHeader().treeSize(),
+                states.stream()
+                        .skip(certifiedHeight)
+                        .map(state -> state.getHeader().summary().treeRoot())
+                        .toList());
+        return signConfiguration(
+                current.members(), current.revokedClients(), current.extension().withRecoveryPoints(List.of(point)));
     }
 
     /** Returns the readiness of {@code learner} in the open window. */

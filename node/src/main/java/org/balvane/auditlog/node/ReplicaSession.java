@@ -83,8 +83,9 @@ final class ReplicaSession implements AutoCloseable {
             LogStore store,
             RangeStore ranges,
             LookupIndex lookupIndex,
-            CopyMarkerRenewer markerRenewer, RestartOrder restartOrder) {
- this.restartOrder = restartOrder;
+            CopyMarkerRenewer markerRenewer,
+            RestartOrder restartOrder) {
+        this.restartOrder = restartOrder;
         this.lookupIndex = lookupIndex;
         this.context = context;
         this.dispatcher = dispatcher;
@@ -190,7 +191,14 @@ final class ReplicaSession implements AutoCloseable {
             return CompletableFuture.supplyAsync(
                             () -> {
                                 ReplicaSession session = new ReplicaSession(
-                                        context, dispatcher, host, store, ranges, lookupIndex, markerRenewer, restartOrder);
+                                        context,
+                                        dispatcher,
+                                        host,
+                                        store,
+                                        ranges,
+                                        lookupIndex,
+                                        markerRenewer,
+                                        restartOrder);
                                 lookupIndex.start();
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {

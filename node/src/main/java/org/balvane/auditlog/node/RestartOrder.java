@@ -1,12 +1,10 @@
 package org.balvane.auditlog.node;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executor;
 import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.RestartFiles;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +23,21 @@ final class RestartOrder {
         files = new RestartFiles(context.files().getDataDirectory());
         blockingExecutor = context.threads().getBlockingExecutor();
         order = files.readOrder();
-        if (order != null && !context.endpoint().getConfigurations().getSuccessors().stream().map(SignedConfiguration::configuration).toList().contains(order.configuration())) {
-            throw new FormatException("configurations.json lacks the epoch " + order.configuration().epoch() + " of 'auditlog recovery start'; repeat that command");
+        if (order != null
+                && !context.endpoint().getConfigurations().getSuccessors().stream()
+                        .map(SignedConfiguration::configuration)
+                        .toList()
+                        .contains(order.configuration())) {
+            throw new FormatException("configurations.json lacks the epoch "
+                    + order.configuration().epoch() + " of 'auditlog recovery start'; repeat that command");
         }
     }
 
     void applyTo(Replica replica) {
         if (order != null) {
-            LOG.warn("Restarting the shard from the recovery point of epoch {}", order.configuration().epoch());
+            LOG.warn(
+                    "Restarting the shard from the recovery point of epoch {}",
+                    order.configuration().epoch());
             replica.restartShard(order);
         }
     }

@@ -1,15 +1,15 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.json.AtomicFiles;
-import java.nio.file.Files;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
 
 /** The exclusive right to write a data directory. */

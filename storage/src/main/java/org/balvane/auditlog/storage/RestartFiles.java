@@ -1,15 +1,15 @@
 package org.balvane.auditlog.storage;
 
-import java.util.Objects;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.StandardCopyOption;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -33,7 +33,9 @@ public final class RestartFiles {
 
     public @Nullable SignedConfiguration readOrder() throws IOException {
         Path file = layout.getRestartOrder();
-        return Files.exists(file) ? Decoder.decode(Bytes.fromBase64(Files.readString(file)), SignedConfiguration::readFrom) : null;
+        return Files.exists(file)
+                ? Decoder.decode(Bytes.fromBase64(Files.readString(file)), SignedConfiguration::readFrom)
+                : null;
     }
 
     public void deleteOrder() throws IOException {
@@ -46,7 +48,9 @@ public final class RestartFiles {
             if (!layout.listOpenSegments().isEmpty() || Files.exists(layout.getVoteFile())) {
                 throw new FileSystemException(layout.directory().toString(), null, "holds a log; move it away first");
             }
-            SegmentFile last = segments.stream().max(Comparator.comparingLong(file -> getRange(file).lastHeight())).orElseThrow();
+            SegmentFile last = segments.stream()
+                    .max(Comparator.comparingLong(file -> getRange(file).lastHeight()))
+                    .orElseThrow();
             for (SegmentFile segment : segments) {
                 if (segment.firstHeight() < last.firstHeight()) {
                     copyFile(segment.path(), layout.getSegment(getRange(segment)));

@@ -1,13 +1,12 @@
 package org.balvane.auditlog.cli.membership;
 
-import java.util.TreeMap;
-import org.balvane.auditlog.format.RecoveryPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +20,7 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.RecoveryPoint;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -45,7 +45,12 @@ final class ProposedChanges {
             description = "Retire member M. With --add-member, this replaces it.")
     private List<Integer> removedMembers = List.of();
 
-    @Option(names = "--recover", arity = "1..*", paramLabel = "REPORT", description = "Restart the shards of these outputs of 'recovery report', from the highest point that they prove.")
+    @Option(
+            names = "--recover",
+            arity = "1..*",
+            paramLabel = "REPORT",
+            description =
+                    "Restart the shards of these outputs of 'recovery report', from the highest point that they prove.")
     private List<Path> reportFiles = List.of();
 
     @Option(names = "--move", paramLabel = "M:S=HOST:PORT", description = "Move member M's node of shard S.")
@@ -94,7 +99,9 @@ final class ProposedChanges {
                 members,
                 updateAuditors(current),
                 List.copyOf(revoked),
-                policy.applyTo(current.extension()).withRetired(retired).withRecoveryPoints(selectRecoveryPoints(chain))));
+                policy.applyTo(current.extension())
+                        .withRetired(retired)
+                        .withRecoveryPoints(selectRecoveryPoints(chain))));
     }
 
     private List<Member> updateMembers(ConfigurationChain chain) throws IOException {
@@ -184,7 +191,9 @@ final class ProposedChanges {
         Map<Integer, List<SurvivorReport>> reportsByShard = new TreeMap<>();
         for (Path file : reportFiles) {
             SurvivorReport report = SurvivorReport.read(file, chain);
-            reportsByShard.computeIfAbsent(report.getShard(), _ -> new ArrayList<>()).add(report);
+            reportsByShard
+                    .computeIfAbsent(report.getShard(), _ -> new ArrayList<>())
+                    .add(report);
         }
         return reportsByShard.values().stream().map(SurvivorReport::selectPoint).toList();
     }

@@ -54,8 +54,11 @@ public final class RecoveryCommand {
 
     @Command(name = "import", description = "Fills an empty data directory from an archive directory.")
     void importArchive(@Mixin NodeOption node, @Parameters(paramLabel = "ARCHIVE") Path archive) throws IOException {
-        Path shardDirectory = archive.resolve("shards").resolve(Integer.toString(node.readSettings().shard()));
-        List<SegmentFile> segments = SegmentFiles.list(shardDirectory).stream().filter(file -> file.range() != null).toList();
+        Path shardDirectory = archive.resolve("shards")
+                .resolve(Integer.toString(node.readSettings().shard()));
+        List<SegmentFile> segments = SegmentFiles.list(shardDirectory).stream()
+                .filter(file -> file.range() != null)
+                .toList();
         if (segments.isEmpty()) {
             throw new FormatException(shardDirectory + " holds no segment");
         }
@@ -64,7 +67,9 @@ public final class RecoveryCommand {
     }
 
     @Command(name = "report", description = "Writes the highest checkpoint and lock that the data directory proves.")
-    void writeReport(@Mixin NodeOption node, @Option(names = "--output", required = true, paramLabel = "FILE") Path output) throws IOException, VerificationException {
+    void writeReport(
+            @Mixin NodeOption node, @Option(names = "--output", required = true, paramLabel = "FILE") Path output)
+            throws IOException, VerificationException {
         SurvivorReport report = readReport(node, GenesisFile.read(node.getGenesisFile()));
         if (report == null) {
             printLine(node.getDataDirectory() + " proves nothing, so no report was written");
@@ -72,12 +77,19 @@ public final class RecoveryCommand {
         }
         ProposalFile.prepareOutput(output);
         report.write(output);
-        printLine("shard " + report.getShard() + ": height " + report.getTip().height() + " of term " + report.getTip().term() + ", with "
-                + report.getTipHeader().treeSize() + " entries, of which " + report.checkpoint().header().treeSize() + " are certified");
+        printLine("shard " + report.getShard() + ": height " + report.getTip().height() + " of term "
+                + report.getTip().term() + ", with " + report.getTipHeader().treeSize() + " entries, of which "
+                + report.checkpoint().header().treeSize() + " are certified");
     }
 
-    @Command(name = "start", description = "Lets the node vote again from the signed recovery point. Run it once, before the node starts.")
-    void orderRestart(@Mixin NodeOption node, @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of 'configuration sign'.") List<Path> files)
+    @Command(
+            name = "start",
+            description =
+                    "Lets the node vote again from the signed recovery point. Run it once, before the node starts.")
+    void orderRestart(
+            @Mixin NodeOption node,
+            @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of 'configuration sign'.")
+                    List<Path> files)
             throws IOException, VerificationException {
         NodeSettings settings = node.readSettings();
         ConfigurationChain known = GenesisFile.read(node.getGenesisFile());
@@ -86,19 +98,24 @@ public final class RecoveryCommand {
         int epoch = order.configuration().epoch();
         RecoveryPoint point = order.configuration().extension().findRecoveryPoint(settings.shard());
         if (point == null || chain.getEpoch() > epoch) {
-            throw new FormatException("epoch " + epoch + " does not restart shard " + settings.shard() + ", or is not the newest; start the node as after a lost disk");
+            throw new FormatException("epoch " + epoch + " does not restart shard " + settings.shard()
+                    + ", or is not the newest; start the node as after a lost disk");
         }
         checkSigningKeys(node, List.of(chain.getConfiguration(epoch - 1), order.configuration()));
         SurvivorReport own = readReport(node, chain);
         if (own != null && own.getTip().epoch() >= epoch) {
             throw new FormatException("shard " + settings.shard() + " has already restarted in epoch " + epoch);
         }
-        if (own != null && own.getTip().isAfter(point.block()) && !point.treeRoots().contains(own.getTipHeader().summary().treeRoot())) {
-            printWarning("this copy reaches beyond the recovery point. The shard may keep its entries, whose receipts 'prove inclusion' must then renew");
+        if (own != null
+                && own.getTip().isAfter(point.block())
+                && !point.treeRoots().contains(own.getTipHeader().summary().treeRoot())) {
+            printWarning(
+                    "this copy reaches beyond the recovery point. The shard may keep its entries, whose receipts 'prove inclusion' must then renew");
         }
         GenesisFile.writeSuccessors(node.getGenesisFile(), chain);
         new RestartFiles(node.getDataDirectory()).writeOrder(order);
-        printLine("shard " + settings.shard() + " restarts from height " + point.block().height() + " once a quorum of such nodes runs; start this one");
+        printLine("shard " + settings.shard() + " restarts from height "
+                + point.block().height() + " once a quorum of such nodes runs; start this one");
     }
 
     /** The old keys sign the block that ends their epoch. */
@@ -108,13 +125,16 @@ public final class RecoveryCommand {
         SigningKeys keys = new SigningKeys(directory);
         keys.reload();
         for (Configuration configuration : configurations) {
-            if (configuration.isVoter(settings.member()) && !keys.contains(configuration.members().get(settings.member()).signingKey())) {
+            if (configuration.isVoter(settings.member())
+                    && !keys.contains(
+                            configuration.members().get(settings.member()).signingKey())) {
                 throw new FormatException(directory + " lacks the key of epoch " + configuration.epoch());
             }
         }
     }
 
-    private @Nullable SurvivorReport readReport(NodeOption node, ConfigurationChain chain) throws IOException, VerificationException {
+    private @Nullable SurvivorReport readReport(NodeOption node, ConfigurationChain chain)
+            throws IOException, VerificationException {
         NodeSettings settings = node.readSettings();
         new CopyMarker(node.getDataDirectory()).checkOriginal();
         StoreListener listener = new StoreListener() {
@@ -128,7 +148,12 @@ public final class RecoveryCommand {
                 printWarning(description);
             }
         };
-        try (LogStore store = LogStore.open(node.getDataDirectory(), chain.getOrigin(settings.shard()), settings.member(), settings.segmentBytes(), listener)) {
+        try (LogStore store = LogStore.open(
+                node.getDataDirectory(),
+                chain.getOrigin(settings.shard()),
+                settings.member(),
+                settings.segmentBytes(),
+                listener)) {
             RecoveredState state = store.takeRecoveredState();
             SurvivorReport report = SurvivorReport.fromDisk(state);
             if (report != null) {
@@ -138,14 +163,18 @@ public final class RecoveryCommand {
         }
     }
 
-    private static void checkLedgerVersion(RecoveredState state, ConfigurationChain chain, int shard) throws VerificationException {
-        LedgerState start = state.snapshot() == null ? LedgerState.createGenesis(chain, shard) : LedgerState.restore(chain, shard, state.snapshot());
+    private static void checkLedgerVersion(RecoveredState state, ConfigurationChain chain, int shard)
+            throws VerificationException {
+        LedgerState start = state.snapshot() == null
+                ? LedgerState.createGenesis(chain, shard)
+                : LedgerState.restore(chain, shard, state.snapshot());
         int version = state.blocks().stream()
                 .flatMap(block -> block.payload().records().stream())
                 .mapToInt(record -> record instanceof LedgerUpgrade upgrade ? upgrade.version() : 0)
                 .reduce(start.getVersion(), Math::max);
         if (!LedgerRule.CONFIGURATION_EXTENSION.isActiveIn(version)) {
-            throw new FormatException("this copy of shard " + shard + " is at ledger version " + version + "; a restart needs version 4");
+            throw new FormatException(
+                    "this copy of shard " + shard + " is at ledger version " + version + "; a restart needs version 4");
         }
     }
 

@@ -1,9 +1,9 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.MemberSet;
 
 /** A signature cannot be withdrawn, so a successor that no shard could ever activate is refused before anybody signs. */
 final class SuccessorCheck {
@@ -25,11 +25,17 @@ final class SuccessorCheck {
 
     /** The keys that the lost disks held must end with their epoch. Nothing may delay that epoch's last block, since the shard takes no append until then. */
     private static void checkRecovery(Configuration previous, Configuration successor) {
-        MemberSet rotated = previous.getVoters().filter(member -> !previous.members().get(member).signingKey().equals(successor.members().get(member).signingKey()));
+        MemberSet rotated = previous.getVoters()
+                .filter(member -> !previous.members()
+                        .get(member)
+                        .signingKey()
+                        .equals(successor.members().get(member).signingKey()));
         if (rotated.size() < previous.getQuorum()) {
-            throw new FormatException("the recovery rotates the signing keys of members " + rotated + "; expected at least " + previous.getQuorum() + ", with 'member rotate' and --member");
+            throw new FormatException("the recovery rotates the signing keys of members " + rotated
+                    + "; expected at least " + previous.getQuorum() + ", with 'member rotate' and --member");
         }
-        if (!new VoterChange(previous, successor).isEmpty() || !Replacements.checkSuccessor(previous, successor).members().isEmpty()) {
+        if (!new VoterChange(previous, successor).isEmpty()
+                || !Replacements.checkSuccessor(previous, successor).members().isEmpty()) {
             throw new FormatException("the recovery also changes the members; expected that in a later proposal");
         }
     }

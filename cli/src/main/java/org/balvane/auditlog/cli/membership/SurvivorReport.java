@@ -3,13 +3,11 @@ package org.balvane.auditlog.cli.membership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.BlockHeader;
@@ -35,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  * @param lockedHeaders the chain from the child of {@code checkpoint} to the block of {@code lock}
  * @param lock null if the copy has none above its checkpoint
  */
-record SurvivorReport(CertifiedHeader checkpoint, List<BlockHeader> lockedHeaders, @Nullable PrepareCertificate lock) {
+record SurvivorReport(
+        CertifiedHeader checkpoint,
+        List<BlockHeader> lockedHeaders,
+        @Nullable PrepareCertificate lock) {
     record Document(int version, String report) {}
 
     /** Returns null if {@code state} has no checkpoint. */
@@ -51,11 +52,17 @@ record SurvivorReport(CertifiedHeader checkpoint, List<BlockHeader> lockedHeader
         Map<Hash, BlockHeader> headersByHash = new HashMap<>();
         state.blocks().forEach(block -> headersByHash.put(block.header().computeHash(), block.header()));
         Deque<BlockHeader> headers = new ArrayDeque<>();
-        BlockHeader header = lock == null ? null : headersByHash.get(lock.block().hash());
-        for (; header != null && header.height() > checkpoint.header().height(); header = headersByHash.get(header.parentHash())) {
+        BlockHeader header =
+                lock == null ? null : headersByHash.get(lock.block().hash());
+        for (;
+                header != null && header.height() > checkpoint.header().height();
+                header = headersByHash.get(header.parentHash())) {
             headers.addFirst(header);
         }
-        return headers.isEmpty() || !headers.getFirst().parentHash().equals(checkpoint.header().computeHash())
+        return headers.isEmpty()
+                        || !headers.getFirst()
+                                .parentHash()
+                                .equals(checkpoint.header().computeHash())
                 ? new SurvivorReport(checkpoint, List.of(), null)
                 : new SurvivorReport(checkpoint, List.copyOf(headers), lock);
     }
@@ -65,10 +72,12 @@ record SurvivorReport(CertifiedHeader checkpoint, List<BlockHeader> lockedHeader
         Document document = Json.read(file, Document.class);
         Json.checkVersion(document.version());
         try {
-            SurvivorReport report = Decoder.decode(Bytes.fromBase64(document.report()), decoder -> new SurvivorReport(
-                    CertifiedHeader.readFrom(decoder),
-                    decoder.readList("header", RecoveryPoint.MAX_ROOT_COUNT - 1, BlockHeader::readFrom),
-                    decoder.readNullable(PrepareCertificate::readFrom)));
+            SurvivorReport report = Decoder.decode(
+                    Bytes.fromBase64(document.report()),
+                    decoder -> new SurvivorReport(
+                            CertifiedHeader.readFrom(decoder),
+                            decoder.readList("header", RecoveryPoint.MAX_ROOT_COUNT - 1, BlockHeader::readFrom),
+                            decoder.readNullable(PrepareCertificate::readFrom)));
             report.verify(chain);
             return report;
         } catch (VerificationException | FormatException e) {
@@ -78,9 +87,16 @@ record SurvivorReport(CertifiedHeader checkpoint, List<BlockHeader> lockedHeader
 
     /** Returns the highest point that {@code reports}, which are of one shard, prove. */
     static RecoveryPoint selectPoint(List<SurvivorReport> reports) {
-        BlockHeader certified = reports.stream().map(report -> report.checkpoint.header()).max(Comparator.comparingLong(BlockHeader::height)).orElseThrow();
-        SurvivorReport highest = reports.stream().max(Comparator.comparing(SurvivorReport::getTip, BlockId.ORDER)).orElseThrow();
-        List<Hash> roots = Stream.concat(Stream.of(certified), highest.lockedHeaders.stream().filter(header -> header.height() > certified.height()))
+        BlockHeader certified = reports.stream()
+                .map(report -> report.checkpoint.header())
+                .max(Comparator.comparingLong(BlockHeader::height))
+                .orElseThrow();
+        SurvivorReport highest = reports.stream()
+                .max(Comparator.comparing(SurvivorReport::getTip, BlockId.ORDER))
+                .orElseThrow();
+        List<Hash> roots = Stream.concat(
+                        Stream.of(certified),
+                        highest.lockedHeaders.stream().filter(header -> header.height() > certified.height()))
                 .map(header -> header.summary().treeRoot())
                 .distinct()
                 .toList();
@@ -100,7 +116,16 @@ record SurvivorReport(CertifiedHeader checkpoint, List<BlockHeader> lockedHeader
     }
 
     void write(Path file) throws IOException {
-        Json.write(file, new Document(Domain.FORMAT_VERSION, new Encoder().write(checkpoint).writeList(lockedHeaders).writeNullable(lock).toBytes().toBase64()));
+        Json.write(
+                file,
+                new Document(
+                        Domain.FORMAT_VERSION,
+                        new Encoder()
+                                .write(checkpoint)
+                                .writeList(lockedHeaders)
+                                .writeNullable(lock)
+                                .toBytes()
+                                .toBase64()));
     }
 
     private void verify(ConfigurationChain chain) throws VerificationException {
@@ -108,12 +133,14 @@ record SurvivorReport(CertifiedHeader checkpoint, List<BlockHeader> lockedHeader
         checkpoint.verify(chain.findCommittee(parent.origin(), parent.epoch()));
         for (BlockHeader header : lockedHeaders) {
             if (!header.parentHash().equals(parent.computeHash())) {
-                throw new VerificationException("the header at height " + header.height() + " does not follow its parent");
+                throw new VerificationException(
+                        "the header at height " + header.height() + " does not follow its parent");
             }
             parent = header;
         }
         if (lock != null && lock.block().equals(getTip())) {
-            lock.verify(chain.findCommittee(checkpoint.header().origin(), lock.block().epoch()));
+            lock.verify(chain.findCommittee(
+                    checkpoint.header().origin(), lock.block().epoch()));
         } else if (!lockedHeaders.isEmpty()) {
             throw new VerificationException("no lock certifies the header at height " + parent.height());
         }

@@ -41,7 +41,14 @@ public final class ShardRestart {
     private @Nullable SignedConfiguration order;
     private long sentMillis = Context.NEVER;
 
-    public ShardRestart(Context context, Timeouts timeouts, BlockTree tree, VoteJournal votes, TermKeeper terms, Recovery recovery, Consumer<ControlRecord> publisher) {
+    public ShardRestart(
+            Context context,
+            Timeouts timeouts,
+            BlockTree tree,
+            VoteJournal votes,
+            TermKeeper terms,
+            Recovery recovery,
+            Consumer<ControlRecord> publisher) {
         this.context = context;
         this.timeouts = timeouts;
         this.tree = tree;
@@ -67,7 +74,8 @@ public final class ShardRestart {
     }
 
     public void tick() {
-        RecoveryPoint point = order == null ? null : order.configuration().extension().findRecoveryPoint(context.config.shard());
+        RecoveryPoint point =
+                order == null ? null : order.configuration().extension().findRecoveryPoint(context.config.shard());
         if (point == null || order == null || !isActive() || !context.isVoter()) {
             return;
         }
@@ -79,7 +87,8 @@ public final class ShardRestart {
             votes.trustBlankDisk();
             votes.allowWrites();
         }
-        if (context.isRecovered() && context.getEpoch() + 1 == order.configuration().epoch()) {
+        if (context.isRecovered()
+                && context.getEpoch() + 1 == order.configuration().epoch()) {
             publisher.accept(tree.getRoot().createSuccessorRecord(order));
         }
     }
@@ -95,7 +104,9 @@ public final class ShardRestart {
     private void certifyRoot(BlockId point) {
         BlockId root = tree.getRoot().getId();
         Signer signer = context.findSigner(context.getCommittee().configuration());
-        if (signer == null || point.isAfter(root) || context.getTimeMillis() - sentMillis < timeouts.getRetransmissionMillis()) {
+        if (signer == null
+                || point.isAfter(root)
+                || context.getTimeMillis() - sentMillis < timeouts.getRetransmissionMillis()) {
             return;
         }
         sentMillis = context.getTimeMillis();
@@ -104,7 +115,9 @@ public final class ShardRestart {
         rootVotes.put(context.self, own);
         Map<Integer, Signature> signatures = new HashMap<>();
         rootVotes.forEach((member, vote) -> {
-            if (vote.block().equals(root) && context.getCommittee().isSignedBy(member, root.getPrepareMessage(context.getOrigin()), vote.signature())) {
+            if (vote.block().equals(root)
+                    && context.getCommittee()
+                            .isSignedBy(member, root.getPrepareMessage(context.getOrigin()), vote.signature())) {
                 signatures.put(member, vote.signature());
             }
         });

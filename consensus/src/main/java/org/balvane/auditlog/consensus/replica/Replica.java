@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.replica;
 
-import org.balvane.auditlog.consensus.recovery.ShardRestart;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -87,6 +86,7 @@ import org.balvane.auditlog.consensus.progress.VoteDelayMeter;
 import org.balvane.auditlog.consensus.read.FreshnessCheck;
 import org.balvane.auditlog.consensus.recovery.Learner;
 import org.balvane.auditlog.consensus.recovery.Recovery;
+import org.balvane.auditlog.consensus.recovery.ShardRestart;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.consensus.safety.BlockTable;
@@ -419,9 +419,9 @@ public final class Replica {
                 peers.recordStatus(sender, heartbeat.bootId(), heartbeat.committedHeight());
             }
             case Prepare vote -> {
- restart.onPrepare(sender, vote);
- prepareTally.onVote(sender, vote, true);
- }
+                restart.onPrepare(sender, vote);
+                prepareTally.onVote(sender, vote, true);
+            }
             case EarlyPrepare vote -> prepareTally.onVote(sender, new Prepare(vote.block(), vote.signature()), false);
             case Commit vote -> commitVoter.onCommit(sender, vote);
             case CheckpointVote vote -> checkpointTally.onVote(sender, vote);
@@ -576,7 +576,9 @@ public final class Replica {
 
     private boolean isAvailable() {
         return context.isRecovered()
-                && context.isVoter() && !restart.isActive() && !lagging.isSet()
+                && context.isVoter()
+                && !restart.isActive()
+                && !lagging.isSet()
                 && progress.getReachable().size() + 1 >= context.getQuorum();
     }
 

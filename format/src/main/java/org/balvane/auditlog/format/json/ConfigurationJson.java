@@ -1,7 +1,5 @@
 package org.balvane.auditlog.format.json;
 
-import org.balvane.auditlog.format.RecoveryPoint;
-import org.balvane.auditlog.format.Decoder;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -16,12 +14,14 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationExtension;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a {@link Configuration}. Binary values are base64. */
@@ -57,11 +57,21 @@ public final class ConfigurationJson {
 
     record ExtensionJson(List<Integer> retired, SortedMap<String, Long> settings, List<String> recoveryPoints) {
         static ExtensionJson from(ConfigurationExtension extension) {
-            return new ExtensionJson(toList(extension.retired()), extension.settings(), extension.recoveryPoints().stream().map(point -> point.encode().toBase64()).toList());
+            return new ExtensionJson(
+                    toList(extension.retired()),
+                    extension.settings(),
+                    extension.recoveryPoints().stream()
+                            .map(point -> point.encode().toBase64())
+                            .toList());
         }
 
         ConfigurationExtension toExtension() {
-            return new ConfigurationExtension(toSet(retired), settings, recoveryPoints.stream().map(text -> Decoder.decode(Bytes.fromBase64(text), RecoveryPoint::readFrom)).toList());
+            return new ConfigurationExtension(
+                    toSet(retired),
+                    settings,
+                    recoveryPoints.stream()
+                            .map(text -> Decoder.decode(Bytes.fromBase64(text), RecoveryPoint::readFrom))
+                            .toList());
         }
 
         private static List<Integer> toList(MemberSet members) {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +19,7 @@ import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignatureVerifier;
 import org.balvane.auditlog.format.SignedConfiguration;

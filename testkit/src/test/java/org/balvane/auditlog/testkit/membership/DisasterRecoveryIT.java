@@ -45,14 +45,27 @@ class DisasterRecoveryIT {
     @Test
     void shardThatLostHalfOfItsDisksKeepsEveryReceipt() throws Exception {
         Path before = appendEntries("before");
-        assertThat(runOnNode(1, "report", "--output", directory.resolve("early.json")).expectExitCode(2).errors()).contains("in use");
+        assertThat(runOnNode(1, "report", "--output", directory.resolve("early.json"))
+                        .expectExitCode(2)
+                        .errors())
+                .contains("in use");
         loseDisks(0, 3);
 
         restartShard(1, 2);
 
         Path after = appendEntries("after");
         cluster.stop(cluster.getNodes());
-        assertThat(runSuccessfully("verify", "log", "--genesis", genesis, "--receipts", before, "--receipts", after, getMember(1).getDataDirectory(0))).contains("size 200,");
+        assertThat(runSuccessfully(
+                        "verify",
+                        "log",
+                        "--genesis",
+                        genesis,
+                        "--receipts",
+                        before,
+                        "--receipts",
+                        after,
+                        getMember(1).getDataDirectory(0)))
+                .contains("size 200,");
         assertThat(getMember(1).getDataDirectory(0).resolve("restart")).doesNotExist();
     }
 
@@ -60,7 +73,13 @@ class DisasterRecoveryIT {
     void shardRestartsFromAnArchiveAndLaterReceiptsProveTheLoss() throws Exception {
         Path archived = appendEntries("archived");
         Path archive = directory.resolve("archive");
-        runSuccessfully("archive", "--genesis", genesis, "--archive", archive, getMember(0).getDataDirectory(0));
+        runSuccessfully(
+                "archive",
+                "--genesis",
+                genesis,
+                "--archive",
+                archive,
+                getMember(0).getDataDirectory(0));
         Path lost = appendEntries("lost");
         loseDisks(0, 1, 2, 3);
         runOnNode(2, "import", archive).expectExitCode(0);
@@ -69,9 +88,21 @@ class DisasterRecoveryIT {
 
         Path after = appendEntries("after");
         runSuccessfully("verify", "receipts", "--genesis", genesis, archived);
-        assertThat(Auditlog.run("verify", "receipts", "--genesis", genesis, lost).expectExitCode(1).errors()).contains("proof of a loss: index 100 ");
+        assertThat(Auditlog.run("verify", "receipts", "--genesis", genesis, lost)
+                        .expectExitCode(1)
+                        .errors())
+                .contains("proof of a loss: index 100 ");
         cluster.stop(cluster.getNodes());
-        assertThat(runSuccessfully("audit", "--genesis", genesis, "--all-signatures", "--receipts", archived, "--receipts", after, getMember(2).getDataDirectory(0)))
+        assertThat(runSuccessfully(
+                        "audit",
+                        "--genesis",
+                        genesis,
+                        "--all-signatures",
+                        "--receipts",
+                        archived,
+                        "--receipts",
+                        after,
+                        getMember(2).getDataDirectory(0)))
                 .contains("size 200,", "restarts after a disaster");
     }
 
@@ -84,34 +115,57 @@ class DisasterRecoveryIT {
 
     private void restartShard(int... survivors) throws Exception {
         Path proposal = directory.resolve("proposal.json");
-        List<Object> propose = new ArrayList<>(List.of("configuration", "propose", "--genesis", genesis, "--output", proposal));
+        List<Object> propose =
+                new ArrayList<>(List.of("configuration", "propose", "--genesis", genesis, "--output", proposal));
         for (int member : survivors) {
             Path report = directory.resolve("report-" + member + ".json");
             runOnNode(member, "report", "--output", report).expectExitCode(0);
             propose.addAll(List.of("--recover", report));
         }
-        assertThat(Auditlog.run(propose.toArray()).expectExitCode(2).errors()).contains("rotates the signing keys of members []");
+        assertThat(Auditlog.run(propose.toArray()).expectExitCode(2).errors())
+                .contains("rotates the signing keys of members []");
         for (int member : SIGNERS) {
-            propose.add("--member=" + member + "=" + runSuccessfully("member", "rotate", "--directory", getMember(member).path(), "--genesis", genesis).strip());
+            propose.add("--member=" + member + "="
+                    + runSuccessfully(
+                                    "member",
+                                    "rotate",
+                                    "--directory",
+                                    getMember(member).path(),
+                                    "--genesis",
+                                    genesis)
+                            .strip());
         }
         String changes = runSuccessfully(propose.toArray());
-        List<Path> signed = ProposalSigning.signProposal(genesis, proposal, changes.substring(changes.lastIndexOf(' ')).strip(), SIGNERS.stream().map(member -> getMember(member).path()).toList());
+        List<Path> signed = ProposalSigning.signProposal(
+                genesis,
+                proposal,
+                changes.substring(changes.lastIndexOf(' ')).strip(),
+                SIGNERS.stream().map(member -> getMember(member).path()).toList());
         for (int member : SIGNERS) {
             runOnNode(member, "start", signed.toArray()).expectExitCode(0);
         }
         cluster.start(cluster.getNodes());
-        assertThat(cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(1))).isEmpty();
+        assertThat(cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(1)))
+                .isEmpty();
     }
 
     private Auditlog.Result runOnNode(int member, String subcommand, Object... arguments) throws Exception {
-        return Auditlog.run(Stream.concat(Stream.of("recovery", subcommand, "--config", getMember(member).getNodeSettingsFile(0)), Stream.of(arguments)).toArray());
+        return Auditlog.run(Stream.concat(
+                        Stream.of(
+                                "recovery",
+                                subcommand,
+                                "--config",
+                                getMember(member).getNodeSettingsFile(0)),
+                        Stream.of(arguments))
+                .toArray());
     }
 
     /** Appends 100 entries, and returns their receipts. */
     private Path appendEntries(String name) throws Exception {
         Path input = Files.writeString(directory.resolve(name + ".txt"), (name + "\n").repeat(100));
         Path receipts = directory.resolve(name + ".jsonl");
-        runSuccessfully("append", "--client", getMember(0).getClientFile(), "--key=patient", "--receipts", receipts, input);
+        runSuccessfully(
+                "append", "--client", getMember(0).getClientFile(), "--key=patient", "--receipts", receipts, input);
         return receipts;
     }
 

@@ -84,14 +84,15 @@ class DisasterScenarioTest {
         MemberSet all = MemberSet.ofAll(scenario.settings.memberCount);
         all.forEach(scenario.shard::crash);
         lost.forEach(scenario.shard::wipeDisk);
-        BlockId highest = Arrays.stream(all.subtract(lost).subtract(scenario.settings.liars).toArray())
-                .mapToObj(member -> VoteState.decode(scenario.shard.getDisk(member).getVoteState()))
+        BlockId highest = Arrays.stream(
+                        all.subtract(lost).subtract(scenario.settings.liars).toArray())
+                .mapToObj(member ->
+                        VoteState.decode(scenario.shard.getDisk(member).getVoteState()))
                 .map(votes -> Objects.requireNonNull(votes.lock()).block())
                 .max(BlockId.ORDER)
                 .orElseThrow();
         return scenario.simulation.getConsortium().signRecovery(new RecoveryPoint(0, highest, 0, List.of(Hash.ZERO)));
     }
-
 
     private static void restartNodes(Scenario scenario, MemberSet members, SignedConfiguration order) {
         for (int member : members) {
