@@ -8,19 +8,12 @@ import org.balvane.auditlog.format.FormatException;
  * @param blockIntervalMillis the shortest time between blocks; 0 derives it from the member count
  * @param dataChunkPercent the share of the current followers whose chunks rebuild a payload. More saves bandwidth and
  *     waits for slower peers. Overdue blocks lower it, and saturated processors raise it
- * @param sendWholeBlocks makes the leader send every block uncoded. It saves one hop, and is off because the leader then
- *     sends n - 1 bytes per entry byte; turn it on only to compare (journal/dissemination.md)
  * @param maxUncodedFanOutBytes a block is sent whole if all its copies together are this small, which saves all relay
  *     messages and a sync
  * @param snapshotLagBlocks how far behind a node must be to continue from a snapshot
  */
-public record Tuning(
-        int blockIntervalMillis,
-        int dataChunkPercent,
-        boolean sendWholeBlocks,
-        int maxUncodedFanOutBytes,
-        int snapshotLagBlocks) {
-    public static final Tuning DEFAULT = new Tuning(0, 75, false, 128 * 1024, 10_000);
+public record Tuning(int blockIntervalMillis, int dataChunkPercent, int maxUncodedFanOutBytes, int snapshotLagBlocks) {
+    public static final Tuning DEFAULT = new Tuning(0, 75, 128 * 1024, 10_000);
 
     public Tuning {
         FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);

@@ -137,6 +137,12 @@ public record NodeSettings(
 
     /** Parses {@code content}; {@code source} names it in error messages. */
     public static NodeSettings parse(String source, byte[] content) {
-        return Toml.parse(source, content, NodeSettings.class, DEFAULTS, "/tuning/prefer_central_leader");
+        return Toml.parse(
+                source,
+                content,
+                NodeSettings.class,
+                DEFAULTS,
+                "/tuning/prefer_central_leader",
+                "/tuning/send_whole_blocks");
     }
 }

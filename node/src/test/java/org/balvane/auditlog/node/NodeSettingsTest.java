@@ -36,6 +36,7 @@ final class NodeSettingsTest {
     @Test
     void removedSettingIsIgnored() {
         assertThat(parseSettings("tuning.prefer_central_leader = true")).isEqualTo(parseSettings(""));
+        assertThat(parseSettings("tuning.send_whole_blocks = false")).isEqualTo(parseSettings(""));
     }
 
     @Test

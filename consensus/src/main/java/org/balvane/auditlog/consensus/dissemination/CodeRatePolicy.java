@@ -102,7 +102,7 @@ public final class CodeRatePolicy {
     }
 
     /** Returns k for the next block. */
-    int getDataChunkCount() {
+    public int getDataChunkCount() {
         int relayCount = progress.getPeers(PeerState.CURRENT).size();
         // Each spare chunk is encrypted, sent, received and decrypted, and most cause decoding.
         int count = estimator.areProcessorsSaturated() ? computeMaxCount(relayCount) : computeCount(relayCount);

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.balvane.auditlog.consensus.dissemination.Dissemination;
+import org.balvane.auditlog.consensus.dissemination.CodedPayload;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -39,7 +39,7 @@ record BlockAssembly(
         List<ControlRecord> records,
         List<BundlePool.Run> runs,
         Handover handover,
-        Function<Bytes, Dissemination.Encoding> encoder) {
+        Function<Bytes, CodedPayload> encoder) {
     /**
      *
      * @param forgedRuns runs with an invalid signature or a key of another shard, which no honest node forwards
@@ -48,7 +48,7 @@ record BlockAssembly(
     record Result(
             Block block,
             LedgerState state,
-            Dissemination.Encoding encoding,
+            CodedPayload encoding,
             List<BundlePool.Run> forgedRuns,
             List<BundlePool.Run> refusedRuns) {}
 
@@ -57,7 +57,7 @@ record BlockAssembly(
         List<BundlePool.Run> refusedRuns = new ArrayList<>();
         Draft draft = createDraft(forgedRuns, refusedRuns);
         Bytes payload = draft.payload().encode();
-        Dissemination.Encoding encoding = encoder.apply(payload);
+        CodedPayload encoding = encoder.apply(payload);
         SignedHeader header = SignedHeader.sign(
                 new BlockHeader(
                         committee.origin(),
@@ -67,8 +67,8 @@ record BlockAssembly(
                         new PayloadDescriptor(
                                 draft.payload().computeHash(),
                                 payload.length(),
-                                encoding.dataChunkCount(),
-                                encoding.chunkRoot()),
+                                encoding.getDataChunkCount(),
+                                encoding.computeChunkRoot()),
                         draft.summary(),
                         draft.handover()),
                 signer);

@@ -1,9 +1,10 @@
 package org.balvane.auditlog.consensus.leader;
 
+import java.util.function.IntSupplier;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
+import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
-import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
@@ -28,13 +29,19 @@ public final class BlockSchedule {
     /** The chunks, their relay with the prepare votes, the commit votes and the signatures. */
     private static final int BLOCK_HOP_COUNT = 4;
 
+    /** Keeps a chunk within one message of the datagram path. */
+    private static final long MAX_CHUNK_BYTES = 192 * 1024;
+
+    /** With shorter chunks, headers, parity and votes take over a fifth of a link. */
+    private static final long EFFICIENT_CHUNK_BYTES = 10L * Message.PACKET_BYTES;
+
     private final Context context;
     private final ProgressTracker progress;
     private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final Uplink uplink;
     private final BlockWindow window;
-    private final Dissemination dissemination;
+    private final IntSupplier dataChunkCount;
     private long termStartMillis = Context.NEVER;
 
     public BlockSchedule(
@@ -44,14 +51,14 @@ public final class BlockSchedule {
             BlockTree tree,
             Uplink uplink,
             BlockWindow window,
-            Dissemination dissemination) {
+            IntSupplier dataChunkCount) {
         this.context = context;
         this.progress = progress;
         this.estimator = estimator;
         this.tree = tree;
         this.uplink = uplink;
         this.window = window;
-        this.dissemination = dissemination;
+        this.dataChunkCount = dataChunkCount;
     }
 
     void onTermStart() {
@@ -75,8 +82,7 @@ public final class BlockSchedule {
                 queuedBytes >= getMaxBlockBytes() && tip.payload().length() >= getMaxBlockBytes() * 3 / 4;
         long batchingMillis = areBlocksFull ? 0 : window.getBatchingMillis();
         // A narrow link limits the block size, so a longer interval after a repair would leave that link idle.
-        boolean isLinkBound =
-                dissemination.getMinIntervalMillis() > 0 && queuedBytes >= dissemination.getMaxPayloadBytes();
+        boolean isLinkBound = getLinkIntervalMillis() > 0 && queuedBytes >= getLinkBlockBytes();
         // A wait that neither the term's age nor a block's hops explain is the previous leader's, which may have been
         // faulty.
         long maxQueueMillis =
@@ -87,8 +93,7 @@ public final class BlockSchedule {
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));
-        long evenMillis =
-                Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, dissemination.getMinIntervalMillis());
+        long evenMillis = Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, getLinkIntervalMillis());
         return Math.max(
                 minMillis,
                 Math.min(Math.max(evenMillis, efficientMillis), window.getPeriodMillis() / MIN_WINDOW_BLOCK_COUNT));
@@ -136,7 +141,33 @@ public final class BlockSchedule {
                 Math.min(
                         window.getLimitBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
                         DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
-                dissemination.getMaxPayloadBytes());
+                getLinkBlockBytes());
+    }
+
+    /** Returns the largest payload for the quorum's links. */
+    private long getLinkBlockBytes() {
+        int followerCount = context.getOtherVoters().size();
+        long rate = uplink.getQuorumRate();
+        // Chunks from many peers meet in one buffer, so each should take a millisecond, and at most a burst.
+        long chunkBytes = Math.max(
+                Math.max(rate, Math.min(rate * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES)),
+                Math.max(uplink.getRate() * uplink.getProbeMillis(), rate * uplink.getMinBlockMillis())
+                        / followerCount);
+        return dataChunkCount.getAsInt() * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
+    }
+
+    /** Returns the time between blocks below which their fixed costs would saturate limited links. */
+    private long getLinkIntervalMillis() {
+        int followerCount = context.getOtherVoters().size();
+        long rate = uplink.getQuorumRate();
+        long probeMillis = uplink.getRate() == CongestionController.UNLIMITED_RATE
+                ? uplink.getProbeMillis()
+                : Math.min(uplink.getProbeMillis(), followerCount * MAX_CHUNK_BYTES / uplink.getRate());
+        return Math.max(
+                probeMillis,
+                Math.max(
+                        Math.min(uplink.getMinBlockMillis(), followerCount * MAX_CHUNK_BYTES / rate),
+                        Math.min(followerCount * Uplink.BURST_MILLIS, followerCount * EFFICIENT_CHUNK_BYTES / rate)));
     }
 
     private MemberSet getStragglers() {

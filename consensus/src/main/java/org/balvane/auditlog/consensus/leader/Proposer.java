@@ -213,7 +213,7 @@ public final class Proposer {
         tip = result.state();
         headers.register(block.signedHeader());
         PendingBlock pending = tree.trackProposal(BlockKey.of(result.state().getId()), block.signedHeader());
-        result.encoding().send(block, pending);
+        dissemination.sendBlock(block, result.encoding(), pending);
         if (pending != null) {
 
             tree.setBlock(pending, block);

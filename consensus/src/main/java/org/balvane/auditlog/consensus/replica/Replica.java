@@ -19,7 +19,6 @@ import org.balvane.auditlog.consensus.dissemination.ChunkState;
 import org.balvane.auditlog.consensus.dissemination.CodeRatePolicy;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.dissemination.EarlyBlocks;
-import org.balvane.auditlog.consensus.dissemination.LeaderCodedDissemination;
 import org.balvane.auditlog.consensus.dissemination.RelayBudget;
 import org.balvane.auditlog.consensus.dissemination.VoteParityPolicy;
 import org.balvane.auditlog.consensus.leader.BlockSchedule;
@@ -245,7 +244,7 @@ public final class Replica {
                 relayBudget);
         tree.addObserver(receiver);
         voteParity = new VoteParityPolicy(context, uplink::isSaturated);
-        dissemination = new LeaderCodedDissemination(
+        dissemination = new Dissemination(
                 context,
                 uplink,
                 codeRate,
@@ -290,7 +289,7 @@ public final class Replica {
                 validator,
                 pool,
                 records,
-                new BlockSchedule(context, progress, estimator, tree, uplink, window, dissemination));
+                new BlockSchedule(context, progress, estimator, tree, uplink, window, codeRate::getDataChunkCount));
         service = new ServiceMeter(context, estimator, health, timeouts);
         censorship = new CensorshipDetector(context, peers, tree, service, forwarder, inclusion);
         broadcast = new EscalationBroadcast(context, uplink, progress, votes, service, censorship);

@@ -4,20 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.balvane.auditlog.consensus.MeasuredNode;
 import org.balvane.auditlog.consensus.MeasuredNode.Figures;
-import org.balvane.auditlog.consensus.dissemination.Dissemination;
-import org.balvane.auditlog.consensus.message.DisseminationMessage;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
@@ -29,42 +25,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The leader of 45 members, of which three may lag without effect. */
 class BlockScheduleTest {
     private final MeasuredNode node = new MeasuredNode(45);
-    private final FixedLimits dissemination = new FixedLimits();
+    private int dataChunkCount = 33;
     private final BlockSchedule schedule = new BlockSchedule(
-            node.context, node.progress, node.estimator, node.tree, node.uplink, node.window, dissemination);
+            node.context, node.progress, node.estimator, node.tree, node.uplink, node.window, () -> dataChunkCount);
     private final BlockHeader termStart = node.chain.startTerm(0).header();
-
-    /** The schedule reads only the two limits. */
-    private static final class FixedLimits implements Dissemination {
-        long maxPayloadBytes = Limits.MAX_PAYLOAD_BYTES;
-        long minIntervalMillis;
-
-        @Override
-        public long getMaxPayloadBytes() {
-            return maxPayloadBytes;
-        }
-
-        @Override
-        public long getMinIntervalMillis() {
-            return minIntervalMillis;
-        }
-
-        @Override
-        public Function<Bytes, Encoding> createEncoder(LedgerState parent, Leadership leadership) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void onMessage(int sender, DisseminationMessage message) {}
-
-        @Override
-        public boolean isReceiving(PendingBlock block) {
-            return false;
-        }
-
-        @Override
-        public void advance() {}
-    }
 
     @ParameterizedTest
     @CsvSource({"0, 1000, 25", "3, 1000, 25", "4, 1000, 100", "14, 1000, 100", "14, 3000, 25"})
@@ -94,12 +58,12 @@ class BlockScheduleTest {
     @Test
     void onlyFullBlocksWithAFullQueueIgnoreThatWait() {
         node.measurePeers(node.context.getOtherVoters(), new Figures(60, 0, 5000, Integer.MAX_VALUE));
-        dissemination.maxPayloadBytes = 50_000;
-        BlockHeader full = proposeBlock(50_000).getHeader();
+        int fullBytes = (int) schedule.getMaxBlockBytes();
+        BlockHeader full = proposeBlock(fullBytes).getHeader();
 
-        assertThat(schedule.getIntervalMillis(full, 50_000)).isEqualTo(25);
+        assertThat(schedule.getIntervalMillis(full, fullBytes)).isEqualTo(25);
         assertThat(schedule.getIntervalMillis(full, 1000)).isEqualTo(60);
-        assertThat(schedule.getIntervalMillis(termStart, 50_000)).isEqualTo(60);
+        assertThat(schedule.getIntervalMillis(termStart, fullBytes)).isEqualTo(60);
     }
 
     @Test
@@ -120,9 +84,9 @@ class BlockScheduleTest {
     @Test
     void fixedCostsLengthenTheIntervalUpToAQuarterOfThePeriod() {
         commitBlock(1, 100);
-        dissemination.minIntervalMillis = 80;
+        narrowLinks(6600);
         assertThat(getIntervalMillis()).isEqualTo(80);
-        dissemination.minIntervalMillis = 10_000;
+        narrowLinks(1000);
         assertThat(getIntervalMillis()).isEqualTo(node.window.getPeriodMillis() / 4);
     }
 
@@ -158,18 +122,19 @@ class BlockScheduleTest {
     }
 
     @Test
-    void blocksGrowWithTheThroughputUpToTheLimitOfDissemination() {
+    void blocksGrowWithTheThroughputUpToTheLimitOfTheLinks() {
         long initialBytes = schedule.getMaxBlockBytes();
         commitBlock(200_000, 100);
         assertThat(schedule.getMaxBlockBytes()).isGreaterThan(initialBytes);
-        dissemination.maxPayloadBytes = 1000;
-        assertThat(getByteLimit()).isEqualTo(1000);
+        narrowLinks(800);
+        dataChunkCount = 2;
+        assertThat(getByteLimit()).isEqualTo(2 * Uplink.BURST_MILLIS * node.uplink.getQuorumRate());
     }
 
     @Test
     void nextBlockWaitsUntilNarrowLinksHaveCarriedThePreviousOne() {
         assertThat(getSendDelayMillis(330_000)).isZero();
-        narrowLinks();
+        narrowLinks(4000);
         long sendMillis = 44L * (10_000 + Message.PACKET_BYTES) / node.uplink.getQuorumRate();
         assertThat(getSendDelayMillis(330_000)).isEqualTo(sendMillis);
         delayPeers(1, 1000);
@@ -185,13 +150,13 @@ class BlockScheduleTest {
 
     @Test
     void narrowLinksNeverDelayABlockBeyondTheIdleInterval() {
-        narrowLinks();
+        narrowLinks(4000);
 
         assertThat(getSendDelayMillis(Limits.MAX_PAYLOAD_BYTES)).isEqualTo(Timeouts.IDLE_INTERVAL_MILLIS);
     }
 
-    private void narrowLinks() {
-        node.measurePeers(node.context.getOtherVoters(), new Figures(60, 0, 0, 4000));
+    private void narrowLinks(int pacingRate) {
+        node.measurePeers(node.context.getOtherVoters(), new Figures(60, 0, 0, pacingRate));
     }
 
     /** Makes peers 1 to {@code peerCount} lack a checkpoint that is {@code lagMillis} old, and returns them. */

@@ -43,7 +43,6 @@ public final class RandomRun {
         settings.tuning = new Tuning(
                 0,
                 Tuning.DEFAULT.dataChunkPercent(),
-                false,
                 // Few of the simulated blocks are large enough to be coded, and only those are prepared early.
                 seed % 2 == 0 ? 0 : Tuning.DEFAULT.maxUncodedFanOutBytes(),
                 RandomChoices.choose(random, List.of(10, Tuning.DEFAULT.snapshotLagBlocks())));

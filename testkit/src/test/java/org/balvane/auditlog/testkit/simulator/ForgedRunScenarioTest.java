@@ -22,11 +22,7 @@ class ForgedRunScenarioTest {
         settings.liars = Scenario.findCandidates(settings, 2, settings.getFaultLimit());
         Tuning defaults = Tuning.DEFAULT;
         settings.tuning = new Tuning(
-                200,
-                defaults.dataChunkPercent(),
-                defaults.sendWholeBlocks(),
-                defaults.maxUncodedFanOutBytes(),
-                defaults.snapshotLagBlocks());
+                200, defaults.dataChunkPercent(), defaults.maxUncodedFanOutBytes(), defaults.snapshotLagBlocks());
         Scenario scenario = new Scenario(settings);
         SimulatedNode leader = scenario.shard.getNode(scenario.shard.getLeader());
         SimulatedProducer victim = scenario.shard.getWorkload().addProducer(scenario.getFollower(), 400);

@@ -39,8 +39,7 @@ class LateEvidenceFuzzTest {
         settings.network = NetworkProfile.LAN;
         settings.bundleIntervalMillis = 20;
         settings.retainedBlockCount = 100_000;
-        settings.tuning =
-                new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 100);
+        settings.tuning = new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), Tuning.DEFAULT.maxUncodedFanOutBytes(), 100);
         settings.liars = Scenario.findCandidates(settings, 1, 1);
         scenario = new Scenario(settings);
         // A candidate that recovers after term 1 has begun cannot lead it.

@@ -547,8 +547,7 @@ class LateEvidenceScenarioTest {
         settings.network = NetworkProfile.LAN;
         settings.bundleIntervalMillis = 20;
         settings.retainedBlockCount = 100_000;
-        settings.tuning =
-                new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 100);
+        settings.tuning = new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), Tuning.DEFAULT.maxUncodedFanOutBytes(), 100);
         settings.liars = Scenario.findCandidates(settings, 1, 1);
         return new Scenario(settings);
     }

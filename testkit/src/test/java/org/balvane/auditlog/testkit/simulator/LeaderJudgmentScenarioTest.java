@@ -154,12 +154,7 @@ class LeaderJudgmentScenarioTest {
     void headerWithAnUnknownParentDoesNotExcuseAThrottlingLeader() {
         Tuning tuning = Tuning.DEFAULT;
         Scenario scenario = startLoadedShard(
-                new Tuning(
-                        50,
-                        tuning.dataChunkPercent(),
-                        tuning.sendWholeBlocks(),
-                        tuning.maxUncodedFanOutBytes(),
-                        tuning.snapshotLagBlocks()),
+                new Tuning(50, tuning.dataChunkPercent(), tuning.maxUncodedFanOutBytes(), tuning.snapshotLagBlocks()),
                 1);
         HeaderReply orphan = new HeaderReply(
                 List.of(scenario.signOrphanHeader(120, new PayloadDescriptor(Hash.ZERO, 100, 0, Hash.ZERO))));

@@ -180,7 +180,7 @@ class PullScenarioTest {
     void followersDoNotAllFetchALargeBlockFromItsOnlyHolder() {
         Settings settings = Scenario.createSettings(25);
         settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
-        settings.tuning = new Tuning(0, 64, true, 0, Tuning.DEFAULT.snapshotLagBlocks());
+        settings.tuning = new Tuning(0, 64, Integer.MAX_VALUE, Tuning.DEFAULT.snapshotLagBlocks());
         Scenario scenario = new Scenario(settings);
         int leader = scenario.shard.getLeader();
         AtomicLong lostHeight = new AtomicLong(Long.MAX_VALUE);

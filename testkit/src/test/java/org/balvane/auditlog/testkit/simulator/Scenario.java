@@ -23,7 +23,7 @@ import org.balvane.auditlog.ledger.Standing;
 /** A scripted run. The checkers watch it throughout, so a test states only what is particular to it. */
 final class Scenario {
     static final Tuning CODING_EVERY_BLOCK =
-            new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), false, 0, Tuning.DEFAULT.snapshotLagBlocks());
+            new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), 0, Tuning.DEFAULT.snapshotLagBlocks());
 
     private static final int TIMEOUT_MILLIS = 60_000;
 

@@ -93,7 +93,7 @@ class SnapshotScenarioTest {
     void nodeFarBehindInAnEarlierEpochTakesASnapshot() {
         Settings settings = Scenario.createSettings(7);
         settings.bundleIntervalMillis = 20;
-        settings.tuning = new Tuning(0, 64, false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 200);
+        settings.tuning = new Tuning(0, 64, Tuning.DEFAULT.maxUncodedFanOutBytes(), 200);
         Scenario scenario = new Scenario(settings);
         int follower = scenario.getFollower();
         scenario.shard.crash(follower);
