@@ -29,6 +29,14 @@ public final class BlockSchedule {
     /** The chunks, their relay with the prepare votes, the commit votes and the signatures. */
     private static final int BLOCK_HOP_COUNT = 4;
 
+    /** The payload bytes per millisecond from which blocks have their shortest interval: 12,500 entries of 1 KB a second. */
+    private static final double FULL_RATE_THROUGHPUT = 13_000;
+
+    private static final double MAX_COLLECTION_FACTOR = 2.5;
+
+    /** Followers take a shard for idle, and wait longer for a silent leader, if its blocks are two ticks apart. */
+    private static final long MAX_COLLECTION_MILLIS = Context.TICK_MILLIS * 5 / 4;
+
     /** Keeps a chunk within one message of the datagram path. */
     private static final long MAX_CHUNK_BYTES = 192 * 1024;
 
@@ -43,6 +51,9 @@ public final class BlockSchedule {
     private final BlockWindow window;
     private final IntSupplier dataChunkCount;
     private long termStartMillis = Context.NEVER;
+
+    /** After a block with at most one bundle, the shard is idle or serves one sequential client, and a wait collects nothing. */
+    private int tipBundleCount;
 
     public BlockSchedule(
             Context context,
@@ -65,9 +76,13 @@ public final class BlockSchedule {
         termStartMillis = context.getTimeMillis();
     }
 
+    void recordBlock(int bundleCount) {
+        tipBundleCount = bundleCount;
+    }
+
     /**
      * Signature checks and votes cost each node time in proportion to the member count, per block. Blocks are therefore
-     * rarer while they or other events queue, and while several peers lag, who would never catch up at the full block rate.
+     * rarer under a light load, while they or other events queue, and while several peers lag, who would never catch up at the full block rate.
      * That bounds what faulty peers gain by pretending to lag. Peers that fetch history get no chunks, and count only if they lack resources.
      */
     long getIntervalMillis(BlockHeader tip, long queuedBytes) {
@@ -95,7 +110,7 @@ public final class BlockSchedule {
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));
         long evenMillis = Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, getLinkIntervalMillis());
         return Math.max(
-                minMillis,
+                configuredMillis > 0 || areBlocksFull || tipBundleCount <= 1 ? minMillis : getCollectionMillis(minMillis),
                 Math.min(Math.max(evenMillis, efficientMillis), window.getPeriodMillis() / MIN_WINDOW_BLOCK_COUNT));
     }
 
@@ -168,6 +183,15 @@ public final class BlockSchedule {
                 Math.max(
                         Math.min(uplink.getMinBlockMillis(), followerCount * MAX_CHUNK_BYTES / rate),
                         Math.min(followerCount * Uplink.BURST_MILLIS, followerCount * EFFICIENT_CHUNK_BYTES / rate)));
+    }
+
+    /**
+     * Returns the interval at which a block's fixed cost and its entries' waits have the least sum. It falls with the square
+     * root of the load (journal/block-rate.md).
+     */
+    private long getCollectionMillis(long minMillis) {
+        double factor = Math.min(MAX_COLLECTION_FACTOR, Math.sqrt(FULL_RATE_THROUGHPUT / window.getThroughput()));
+        return Math.max(minMillis, Math.min(MAX_COLLECTION_MILLIS, Math.round(factor * (double) minMillis)));
     }
 
     private MemberSet getStragglers() {

@@ -190,6 +190,7 @@ public final class Proposer {
             List<BundlePool.Run> runs,
             Handover handover) {
         assembling = true;
+        schedule.recordBlock(runs.stream().mapToInt(run -> run.bundles().size()).sum());
         cutMillis = context.getTimeMillis();
         BlockAssembly assembly = new BlockAssembly(
                 parent,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.MeasuredNode;
 import org.balvane.auditlog.consensus.MeasuredNode.Figures;
 import org.balvane.auditlog.consensus.congestion.Uplink;
@@ -35,6 +36,21 @@ class BlockScheduleTest {
     void blocksAreRarerOnlyWhileSeveralPeersLagOnTheLivePath(int peerCount, long lagMillis, long expectedMillis) {
         commitBlock(1, 100);
         delayPeers(peerCount, lagMillis);
+
+        assertThat(getIntervalMillis()).isEqualTo(expectedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 100, 62", "2, 1000, 62", "2, 5000, 40", "2, 13000, 25", "2, 40000, 25", "1, 1000, 25", "0, 100, 25"
+    })
+    void intervalFallsWithTheSquareRootOfAConcurrentLoad(int bundleCount, int bytesPerMilli, long expectedMillis) {
+        commitBlock(1, 100);
+        int entryBytes = (int) (bytesPerMilli * node.window.getPeriodMillis() / 100);
+        List<PendingBlock> blocks =
+                Stream.generate(() -> proposeBlock(entryBytes)).limit(100).toList();
+        node.host.runFor(100);
+        node.window.recordCommit(blocks);
+        schedule.recordBlock(bundleCount);
 
         assertThat(getIntervalMillis()).isEqualTo(expectedMillis);
     }

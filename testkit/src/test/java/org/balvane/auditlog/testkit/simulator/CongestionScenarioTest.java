@@ -88,6 +88,7 @@ class CongestionScenarioTest {
     void blocksAreRarerWhileSeveralPeersLag() {
         Settings settings = Scenario.createSettings(16);
         settings.bundleIntervalMillis = 4;
+        settings.tuning = Scenario.createFixedIntervalTuning(8);
         Scenario scenario = new Scenario(settings);
         long usualCount = countBlocksPerSecond(scenario);
 

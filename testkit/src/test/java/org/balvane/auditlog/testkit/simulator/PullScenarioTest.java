@@ -352,6 +352,7 @@ class PullScenarioTest {
         settings.network = NetworkProfile.LAN;
         settings.producerCount = 3;
         settings.bundleIntervalMillis = 3;
+        settings.tuning = Scenario.createFixedIntervalTuning(2);
         Scenario scenario = new Scenario(settings);
         int follower = scenario.getFollower();
         scenario.shard.crash(follower);

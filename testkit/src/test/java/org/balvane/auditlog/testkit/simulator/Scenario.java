@@ -46,6 +46,15 @@ final class Scenario {
         runFor(1000);
     }
 
+    static Tuning createFixedIntervalTuning(int blockIntervalMillis) {
+        Tuning defaults = Tuning.DEFAULT;
+        return new Tuning(
+                blockIntervalMillis,
+                defaults.dataChunkPercent(),
+                defaults.maxUncodedFanOutBytes(),
+                defaults.snapshotLagBlocks());
+    }
+
     static Settings createSettings(int memberCount) {
         return createSettings(memberCount, 1);
     }

@@ -127,9 +127,7 @@ public final class DatagramSession {
         }
         int batchLength = BATCH_OVERHEAD + pendingLength;
         int dataCount = pendingMessages.isEmpty() ? 1 : mtu.computeDataCount(batchLength);
-        int parityCount = protection.isParityWorthwhile(dataCount, batchLength / dataCount, path.getLossRate())
-                ? protection.computeParityCount(dataCount, path.getLossRate())
-                : 0;
+        int parityCount = protection.computeParityCount(dataCount, path.getLossRate());
         sendBatch(pendingMessages, dataCount, parityCount, mtu.getDatagramLength());
         if (!pendingMessages.isEmpty()) {
             List<DatagramMessage> reliableMessages = protection == Protection.RELIABLE

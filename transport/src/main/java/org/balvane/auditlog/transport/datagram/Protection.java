@@ -4,6 +4,8 @@ package org.balvane.auditlog.transport.datagram;
 public enum Protection {
     /** No parity. */
     NONE(1),
+    /** Like {@link #LIGHT}, but a short batch, which one parity fragment would lengthen by a third or more, has none. */
+    SPARSE(0.03),
     /** At 2% packet loss, one parity fragment for up to 12 data fragments. */
     LIGHT(0.03),
     STRONG(1e-4),
@@ -13,9 +15,10 @@ public enum Protection {
     /** Above this packet loss rate, every protected batch has parity. */
     private static final double NEGLIGIBLE_LOSS_RATE = 0.005;
 
-    private static final int MAX_STANDARD_FRAGMENT_LENGTH = 1500;
-    private static final int MAX_UNPROTECTED_FRAGMENT_COUNT = 3;
-    private static final double MAX_UNPROTECTED_LOSS_PROBABILITY = 0.08;
+    /** The share of short batches that may be lost under {@link #SPARSE}: those of two fragments at 2% packet loss. */
+    private static final double MAX_SPARSE_LOSS_PROBABILITY = 0.055;
+
+    private static final int MAX_SPARSE_FRAGMENT_COUNT = 3;
 
     private final double maxLossProbability;
 
@@ -23,20 +26,12 @@ public enum Protection {
         this.maxLossProbability = maxLossProbability;
     }
 
-    /**
-     * Returns false for a chunk of a few jumbo fragments. One parity fragment would add a third or more to a node's
-     * traffic, and the block's own code covers the few chunks that are lost (journal/dissemination.md).
-     */
-    boolean isParityWorthwhile(int dataCount, int fragmentLength, double lossRate) {
-        return this != LIGHT
-                || fragmentLength <= MAX_STANDARD_FRAGMENT_LENGTH
-                || dataCount > MAX_UNPROTECTED_FRAGMENT_COUNT
-                || dataCount * lossRate > MAX_UNPROTECTED_LOSS_PROBABILITY;
-    }
-
     /** Returns the fewest parity fragments that meet this protection if packets are lost independently. */
     public int computeParityCount(int dataCount, double lossRate) {
-        if (this == NONE) {
+        if (this == NONE
+                || (this == SPARSE
+                        && dataCount <= MAX_SPARSE_FRAGMENT_COUNT
+                        && dataCount * lossRate <= MAX_SPARSE_LOSS_PROBABILITY)) {
             return 0;
         }
         // term is the probability that exactly parityCount fragments are lost before the dataCount-th one arrives.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The parity, connection and queue of each {@link TrafficClass}. */
 public final class TrafficPolicy {
-    /** With fewer live nodes than this above the quorum, a few lost votes delay a block. */
+    /** With fewer live nodes than this above the quorum, a few lost votes or chunks delay a block. */
     private static final int MIN_SPARE_NODE_COUNT = 6;
 
     /** With fewer live peers than this, a block has too few spare chunks to cover lost ones. */
@@ -36,15 +36,15 @@ public final class TrafficPolicy {
         if (length > conditions.maxBurstBytes()) {
             return null;
         }
+        boolean isQuorumBare = conditions.isLosingVotes() || livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT;
         return switch (trafficClass) {
             case CONTROL, BULK -> null;
-            case VOTE ->
-                conditions.isLosingVotes() || livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT
-                        ? Protection.STRONG
-                        : Protection.NONE;
+            case VOTE -> isQuorumBare ? Protection.STRONG : Protection.NONE;
             case PROBE -> Protection.NONE;
             case CHUNK ->
-                livePeerCount < MIN_RELAY_COUNT && !conditions.isSaturated() ? Protection.STRONG : Protection.LIGHT;
+                livePeerCount < MIN_RELAY_COUNT && !conditions.isSaturated()
+                        ? Protection.STRONG
+                        : isQuorumBare ? Protection.LIGHT : Protection.SPARSE;
             // With parity, short forwards would need three times their bytes of the leader's link.
             case FORWARD -> conditions.isSaturated() ? null : Protection.RELIABLE;
         };

@@ -26,16 +26,17 @@ class ProtectionTest {
 
     @ParameterizedTest
     @CsvSource({
-        "LIGHT, 2, 7000, 0.02, false",
-        "LIGHT, 2, 1400, 0.02, true",
-        "LIGHT, 4, 7000, 0.01, true",
-        "LIGHT, 2, 7000, 0.05, true",
-        "STRONG, 2, 7000, 0.02, true"
+        "SPARSE, 2, 0.02, false",
+        "SPARSE, 3, 0.01, false",
+        "SPARSE, 3, 0.02, true",
+        "SPARSE, 4, 0.01, true",
+        "SPARSE, 2, 0.05, true",
+        "LIGHT, 2, 0.02, true",
+        "STRONG, 2, 0.02, true"
     })
-    void omitsParityOnlyForAFewJumboFragmentsOfAChunk(
-            Protection protection, int dataCount, int fragmentLength, double lossRate, boolean expected) {
-        assertThat(protection.isParityWorthwhile(dataCount, fragmentLength, lossRate))
-                .isEqualTo(expected);
+    void omitsParityOnlyForShortSparseBatchesThatAreRarelyLost(
+            Protection protection, int dataCount, double lossRate, boolean hasParity) {
+        assertThat(protection.computeParityCount(dataCount, lossRate) > 0).isEqualTo(hasParity);
     }
 
     @Test
