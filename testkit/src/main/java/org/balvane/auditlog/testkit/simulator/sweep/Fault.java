@@ -18,6 +18,10 @@ enum Fault {
     PAUSES,
     /** f followers crash. */
     FOLLOWERS_CRASH,
+    /** Likewise, and one more follower, which every quorum then needs, is descheduled for up to 100 ms at a time. */
+    SLOW_BARE_QUORUM,
+    /** f followers crash, and start again after 5 s. */
+    FOLLOWERS_RESTART,
     LEADER_CRASHES,
     /** The leader crashes, and for a second the busiest member's packets are delayed, which resembles a full link. */
     BUSIEST_DELAYED,
@@ -32,6 +36,8 @@ enum Fault {
     private static final int PAUSED_COUNT = 3;
     private static final int PAUSE_MILLIS = 300;
     private static final int DELAY_MILLIS = 60;
+    private static final int DOWNTIME_MILLIS = 5000;
+    private static final int MAX_DESCHEDULED_MILLIS = Integer.getInteger("D", 100);
 
     /** Returns the faulty members. Their entries do not count toward the latencies. */
     MemberSet selectMembers(Settings settings) {
@@ -41,7 +47,7 @@ enum Fault {
             case NONE -> MemberSet.EMPTY;
             case LEADER_CRASHES, BUSIEST_DELAYED, SUCCESSOR_DELAYED, LEADER_LIES -> leader;
             case LEADERS_LIE -> shard.getNextCandidates(settings.getFaultLimit());
-            case PAUSES, FOLLOWERS_CRASH, FOLLOWERS_LIE ->
+            case PAUSES, FOLLOWERS_CRASH, SLOW_BARE_QUORUM, FOLLOWERS_RESTART, FOLLOWERS_LIE ->
                 RandomChoices.chooseMembers(
                         new SplittableRandom(settings.seed),
                         MemberSet.ofAll(settings.memberCount).subtract(leader).without(0),
@@ -50,7 +56,7 @@ enum Fault {
     }
 
     boolean isCrash() {
-        return this == FOLLOWERS_CRASH || this == LEADER_CRASHES || isDelay();
+        return this == FOLLOWERS_CRASH || this == SLOW_BARE_QUORUM || this == FOLLOWERS_RESTART || this == LEADER_CRASHES || isDelay();
     }
 
     void start(SimulatedShard shard, MemberSet members, Set<Lie> lies) {
@@ -61,6 +67,15 @@ enum Fault {
             shard.getSimulation()
                     .getLoop()
                     .schedule(1000, () -> shard.getNetwork().setExtraDelayMillis(member, 0));
+        }
+        if (this == SLOW_BARE_QUORUM) {
+            int[] survivors = MemberSet.ofAll(shard.getSettings().memberCount)
+                    .subtract(members)
+                    .without(shard.getLeader())
+                    .toArray();
+            descheduleRepeatedly(shard, shard.getNode(survivors[survivors.length - 1]));
+        } else if (this == FOLLOWERS_RESTART) {
+            shard.getSimulation().getLoop().schedule(DOWNTIME_MILLIS, () -> members.forEach(shard::start));
         }
         if (isCrash()) {
             members.forEach(shard::crash);
@@ -73,6 +88,14 @@ enum Fault {
 
     private boolean isDelay() {
         return this == BUSIEST_DELAYED || this == SUCCESSOR_DELAYED;
+    }
+
+    /** The node runs for half of the time. */
+    private static void descheduleRepeatedly(SimulatedShard shard, SimulatedNode node) {
+        long pauseMillis = 1 + shard.getSimulation().getRandom().nextInt(MAX_DESCHEDULED_MILLIS);
+        node.pause();
+        shard.getSimulation().getLoop().schedule(pauseMillis, node::resume);
+        shard.getSimulation().getLoop().schedule(2 * pauseMillis, () -> descheduleRepeatedly(shard, node));
     }
 
     private static void pauseRepeatedly(SimulatedShard shard, MemberSet members) {

@@ -19,6 +19,9 @@ final class RunOptions {
             description = "Variants narrowed, followers and leader: the links' Mbit/s before and after the saturation.")
     int wideLinkMegabits = SweepCase.FAST_LINK_MEGABITS;
 
+    @Option(names = "--narrow-count", description = "Variant followers: the narrow links; 0 means f + 1.")
+    int narrowCount;
+
     @Option(names = "--speed", description = "Variant processor: the speed relative to the reference machine.")
     double processorSpeed = 0.25;
 
@@ -59,6 +62,7 @@ final class RunOptions {
         FormatException.checkRange("--seconds", measuredSeconds, 1, 86_400);
         FormatException.checkRange("--rate", entriesPerSecond, 0, 1_000_000);
         FormatException.checkRange("--wide-link", wideLinkMegabits, 1, SweepCase.FAST_LINK_MEGABITS);
+        FormatException.checkRange("--narrow-count", narrowCount, 0, 100);
         SweepCase.checkRange("--speed", processorSpeed, 0.01, 100);
         FormatException.checkRange("--disk", diskMegabytes, 1, 100_000);
         FormatException.checkRange("--shards", sharedShardCount, 0, 12);
