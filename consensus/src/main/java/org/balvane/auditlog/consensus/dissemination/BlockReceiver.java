@@ -34,6 +34,9 @@ public final class BlockReceiver implements BlockTree.Observer {
     /** The heap for proposed blocks: twice the leader's largest window. */
     private static final long MAX_PROPOSED_BYTES = 2 * DeliveryWindow.MAX_BYTES;
 
+    /** For this time after an invalid chunk, each path is checked on arrival, so that faulty relays rarely spoil a decoding. */
+    private static final long PROOF_CHECK_MILLIS = 60_000;
+
     private final Context context;
     private final ProgressTracker progress;
     private final Uplink uplink;
@@ -47,6 +50,7 @@ public final class BlockReceiver implements BlockTree.Observer {
     private final StatusExchange status;
     private final CodeRatePolicy codeRate;
     private final RelayBudget relayBudget;
+    private long invalidChunkMillis = Context.NEVER;
 
     public BlockReceiver(
             Context context,
@@ -91,11 +95,13 @@ public final class BlockReceiver implements BlockTree.Observer {
         if (isSubstituted && !isSubstituteUseful(registration, chunk.index(), isFromLeader)) {
             return;
         }
+        boolean needsProof = isSubstituted
+                || (isFromLeader && !registration.relayed)
+                || context.getTimeMillis() - invalidChunkMillis < PROOF_CHECK_MILLIS;
         if (!isCoded(header)
                 || !ChunkSet.hasExpectedLength(header.payload(), chunk.data())
-                || ((isSubstituted || (isFromLeader && !registration.relayed))
-                        && !piece.isProven(
-                                header.payload(), context.getOtherVoters().size()))) {
+                || (needsProof && !piece.isProven(header.payload(), context.getOtherVoters().size()))) {
+            invalidChunkMillis = context.getTimeMillis();
             context.reject(sender, "invalid chunk " + chunk.index() + " at height " + header.height());
             return;
         }
@@ -334,6 +340,8 @@ public final class BlockReceiver implements BlockTree.Observer {
                 for (ChunkSet.Piece piece : outcome.unproven()) {
                     chunks.remove(piece);
                     if (piece.proof() != null) {
+                        invalidChunkMillis = context.getTimeMillis();
+                        chunkStates.get(block).relays = chunkStates.get(block).relays.without(piece.sender());
                         context.reject(
                                 piece.sender(),
                                 "chunk " + piece.index() + " at height " + block.getHeight() + " has an invalid path");

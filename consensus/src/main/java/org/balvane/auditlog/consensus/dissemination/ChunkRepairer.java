@@ -78,6 +78,7 @@ public final class ChunkRepairer {
                 continue;
             }
             ChunkState state = chunkStates.get(block);
+            MemberSet usable = peers.getUsable();
             activeMillis = Math.max(activeMillis, state.activeMillis);
             boolean isWidelyHeld = findHolders(block).size()
                             > context.getCommittee().getFaultLimit()
@@ -87,6 +88,10 @@ public final class ChunkRepairer {
                     + estimator.getHopMillis()
                     + Context.TICK_MILLIS / 2
                     + transferMillis / 8;
+            if (!state.isShortageReported && usable.size() < block.getHeader().payload().dataChunkCount()) {
+                state.isShortageReported = true;
+                codeRate.recordShortage(block.getHeader(), usable);
+            }
             // A relay sends its chunk before it votes, so after a quorum's votes few more chunks will come.
             if (!state.isShortageReported
                     && (block.getQuorumPreparedMillis() != Context.NEVER
