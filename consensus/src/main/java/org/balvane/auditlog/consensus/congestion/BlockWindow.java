@@ -18,6 +18,12 @@ public final class BlockWindow {
     /** With 45 members this is 125 ms, in which a saturated shard nearly fills a block. */
     private static final double MAX_BATCHING_MILLIS_PER_MEMBER = 125.0 / 45;
 
+    /** The chunks, their relay with the prepare votes, the commit votes and the signatures. */
+    public static final int BLOCK_HOP_COUNT = 4;
+
+    /** The slowest peer of the quorum may be saturated, and a larger window then lengthens its hop. */
+    private static final long MAX_SLOWDOWN_MILLIS = 600;
+
     private final IntSupplier voterCount;
     private final LongSupplier clock;
     private final NetworkEstimator estimator;
@@ -94,14 +100,14 @@ public final class BlockWindow {
      * that time needs, so that a new load is soon carried, but a full window queues no longer than the target.
      */
     public long getLimitBytes() {
-        long targetMillis = baseMillis * 3 / 2 + 2 * Context.TICK_MILLIS + getTransmissionMillis();
+        long targetMillis = getExpectedMillis() * 3 / 2 + 2 * Context.TICK_MILLIS + getTransmissionMillis();
         long windowMillis = targetMillis + 2 * Math.max(0, targetMillis - blockMillis.get());
         return window.getBytes(getMinBytes(), Math.clamp(windowMillis, 4 * getBatchingMillis(), getPeriodMillis()));
     }
 
     /** Returns the bytes per millisecond that spread the window over the time of a block, as TCP's pacing does. */
     public long getPacingRate() {
-        return 1 + getLimitBytes() / (1 + baseMillis);
+        return 1 + getLimitBytes() / (1 + getExpectedMillis());
     }
 
     /** Returns the part of {@link #getQueueMillis} that the transmission of larger blocks does not explain. */
@@ -112,6 +118,14 @@ public final class BlockWindow {
     /** Like {@link #getExcessMillis} for the newest committed block, or 0 if it was first seen before {@code sinceMillis}. */
     long getNewestExcessMillis(long sinceMillis) {
         return newestSeenMillis < sinceMillis ? 0 : newestMillis - baseMillis - getTransmissionMillis() / 2;
+    }
+
+    /**
+     * Returns the time that a block would take now without a queue of blocks. A quorum that comes to need a slow
+     * peer takes longer, and a window that took that for a queue would shrink without end (journal/slower-quorum-collapses-the-window.md).
+     */
+    private long getExpectedMillis() {
+        return baseMillis + Math.min(MAX_SLOWDOWN_MILLIS, BLOCK_HOP_COUNT * estimator.getHopSpreadMillis());
     }
 
     /** One bundle of the largest size would be a long queue on a narrow link. */
@@ -126,7 +140,8 @@ public final class BlockWindow {
 
     /** Returns the longest time that a block takes when the window is full. */
     public long getPeriodMillis() {
-        return Math.max(3 * (baseMillis + Context.TICK_MILLIS), 4 * getBatchingMillis()) + getTransmissionMillis();
+        return Math.max(3 * (getExpectedMillis() + Context.TICK_MILLIS), 4 * getBatchingMillis())
+                + getTransmissionMillis();
     }
 
     /**

@@ -100,7 +100,9 @@ public final class BlockReceiver implements BlockTree.Observer {
                 || context.getTimeMillis() - invalidChunkMillis < PROOF_CHECK_MILLIS;
         if (!isCoded(header)
                 || !ChunkSet.hasExpectedLength(header.payload(), chunk.data())
-                || (needsProof && !piece.isProven(header.payload(), context.getOtherVoters().size()))) {
+                || (needsProof
+                        && !piece.isProven(
+                                header.payload(), context.getOtherVoters().size()))) {
             invalidChunkMillis = context.getTimeMillis();
             context.reject(sender, "invalid chunk " + chunk.index() + " at height " + header.height());
             return;
@@ -341,7 +343,8 @@ public final class BlockReceiver implements BlockTree.Observer {
                     chunks.remove(piece);
                     if (piece.proof() != null) {
                         invalidChunkMillis = context.getTimeMillis();
-                        chunkStates.get(block).relays = chunkStates.get(block).relays.without(piece.sender());
+                        chunkStates.get(block).relays =
+                                chunkStates.get(block).relays.without(piece.sender());
                         context.reject(
                                 piece.sender(),
                                 "chunk " + piece.index() + " at height " + block.getHeight() + " has an invalid path");

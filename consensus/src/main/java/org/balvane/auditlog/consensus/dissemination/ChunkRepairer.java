@@ -88,7 +88,8 @@ public final class ChunkRepairer {
                     + estimator.getHopMillis()
                     + Context.TICK_MILLIS / 2
                     + transferMillis / 8;
-            if (!state.isShortageReported && usable.size() < block.getHeader().payload().dataChunkCount()) {
+            if (!state.isShortageReported
+                    && usable.size() < block.getHeader().payload().dataChunkCount()) {
                 state.isShortageReported = true;
                 codeRate.recordShortage(block.getHeader(), usable);
             }

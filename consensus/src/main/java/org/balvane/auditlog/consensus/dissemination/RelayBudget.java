@@ -1,6 +1,8 @@
 package org.balvane.auditlog.consensus.dissemination;
 
 import java.util.List;
+import org.balvane.auditlog.consensus.congestion.Uplink;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.SlidingSum;
@@ -11,16 +13,24 @@ import org.balvane.auditlog.format.MemberSet;
 
 /**
  * Equalizes the uplinks: a node relays fewer copies of its chunk by the bytes that it forwards to the leader. The
- * members' shares of the log add up to one, so a recipient loses at most about one chunk of a block on average.
+ * members' shares of the log add up to one, so a recipient loses at most about one chunk of a block on average. Nodes
+ * with saturated links also send and receive fewer chunks (journal/narrow-members.md).
  */
 public final class RelayBudget {
+    /** One in this many chunks from and to a narrow link is omitted: half of the spare chunks at the default code rate. */
+    private static final int NARROW_OMISSION_PERIOD = 8;
+
     private final Context context;
+    private final NetworkEstimator estimator;
+    private final Uplink uplink;
     private final SlidingSum ownBytes = new SlidingSum();
     private final SlidingSum totalBytes = new SlidingSum();
     private double ownShare;
 
-    public RelayBudget(Context context) {
+    public RelayBudget(Context context, NetworkEstimator estimator, Uplink uplink) {
         this.context = context;
+        this.estimator = estimator;
+        this.uplink = uplink;
     }
 
     public void onCheckpoint(List<Block> blocks) {
@@ -45,10 +55,17 @@ public final class RelayBudget {
         if (context.getStragglerLimit() == 0 || dataChunkCount < context.getQuorum()) {
             return followers;
         }
-        MemberSet recipients = followers;
+        MemberSet recipients = followers.filter(member -> !isOmittedForNarrowLink(member, header.height()));
         for (long count = Math.round(ownShare * dataChunkCount); count > 0 && !recipients.isEmpty(); count--) {
             recipients = recipients.without(recipients.toArray()[context.random.nextInt(recipients.size())]);
         }
         return recipients;
+    }
+
+    /** If every quorum has a saturated link, the leader slows down instead. */
+    private boolean isOmittedForNarrowLink(int recipient, long height) {
+        return (context.self + recipient + height) % NARROW_OMISSION_PERIOD == 0
+                && !uplink.arePeersSaturated()
+                && (uplink.isSaturated() || estimator.isSaturated(recipient));
     }
 }

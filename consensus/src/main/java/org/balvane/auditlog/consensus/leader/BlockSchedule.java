@@ -26,9 +26,6 @@ public final class BlockSchedule {
     /** The window holds at least this many blocks, so that all stages of the pipeline work at once. */
     private static final int MIN_WINDOW_BLOCK_COUNT = 4;
 
-    /** The chunks, their relay with the prepare votes, the commit votes and the signatures. */
-    private static final int BLOCK_HOP_COUNT = 4;
-
     /** The payload bytes per millisecond from which blocks have their shortest interval: 12,500 entries of 1 KB a second. */
     private static final double FULL_RATE_THROUGHPUT = 13_000;
 
@@ -100,17 +97,19 @@ public final class BlockSchedule {
         boolean isLinkBound = getLinkIntervalMillis() > 0 && queuedBytes >= getLinkBlockBytes();
         // A wait that neither the term's age nor a block's hops explain is the previous leader's, which may have been
         // faulty.
-        long maxQueueMillis =
-                Math.max(context.getTimeMillis() - termStartMillis, BLOCK_HOP_COUNT * estimator.getHopMillis());
+        long maxQueueMillis = Math.max(
+                context.getTimeMillis() - termStartMillis, BlockWindow.BLOCK_HOP_COUNT * estimator.getHopMillis());
         // The votes of short blocks queue for saturated processors too, and the window takes that for the base time.
         long waitMillis = estimator.areMostProcessorsSaturated() ? window.getBlockMillis() : window.getQueueMillis();
         long queueMillis = isLinkBound ? 0 : Math.min(waitMillis, maxQueueMillis);
         long efficientMillis = Math.max(
-                hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
+                hasStragglers ? (long) (MAX_COLLECTION_FACTOR * (double) minMillis) : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));
         long evenMillis = Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, getLinkIntervalMillis());
         return Math.max(
-                configuredMillis > 0 || areBlocksFull || tipBundleCount <= 1 ? minMillis : getCollectionMillis(minMillis),
+                configuredMillis > 0 || areBlocksFull || tipBundleCount <= 1
+                        ? minMillis
+                        : getCollectionMillis(minMillis),
                 Math.min(Math.max(evenMillis, efficientMillis), window.getPeriodMillis() / MIN_WINDOW_BLOCK_COUNT));
     }
 
@@ -120,7 +119,7 @@ public final class BlockSchedule {
      */
     long getSendableMillis(long cutMillis, PayloadDescriptor previous) {
         // Each follower receives a chunk from every other node.
-        long sendMillis = context.getOtherVoters().size()
+        long sendMillis = countFollowers()
                 * (previous.length() / Math.max(1, previous.dataChunkCount()) + (long) Message.PACKET_BYTES)
                 / uplink.getQuorumRate();
         long pacedMillis = cutMillis + previous.length() / window.getPacingRate();
@@ -161,7 +160,7 @@ public final class BlockSchedule {
 
     /** Returns the largest payload for the quorum's links. */
     private long getLinkBlockBytes() {
-        int followerCount = context.getOtherVoters().size();
+        int followerCount = countFollowers();
         long rate = uplink.getQuorumRate();
         // Chunks from many peers meet in one buffer, so each should take a millisecond, and at most a burst.
         long chunkBytes = Math.max(
@@ -173,7 +172,7 @@ public final class BlockSchedule {
 
     /** Returns the time between blocks below which their fixed costs would saturate limited links. */
     private long getLinkIntervalMillis() {
-        int followerCount = context.getOtherVoters().size();
+        int followerCount = countFollowers();
         long rate = uplink.getQuorumRate();
         long probeMillis = uplink.getRate() == CongestionController.UNLIMITED_RATE
                 ? uplink.getProbeMillis()
@@ -192,6 +191,14 @@ public final class BlockSchedule {
     private long getCollectionMillis(long minMillis) {
         double factor = Math.min(MAX_COLLECTION_FACTOR, Math.sqrt(FULL_RATE_THROUGHPUT / window.getThroughput()));
         return Math.max(minMillis, Math.min(MAX_COLLECTION_MILLIS, Math.round(factor * (double) minMillis)));
+    }
+
+    /** Returns the peers with which each node exchanges chunks. */
+    private int countFollowers() {
+        return Math.max(
+                context.getQuorum() - 1,
+                context.getOtherVoters().size()
+                        - progress.getPeers(PeerState.UNREACHABLE).size());
     }
 
     private MemberSet getStragglers() {

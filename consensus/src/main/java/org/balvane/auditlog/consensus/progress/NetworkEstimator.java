@@ -40,6 +40,7 @@ public final class NetworkEstimator {
     private MemberSet peers = MemberSet.EMPTY;
     private long hopMillis;
     private long peerHopMillis;
+    private long hopSpreadMillis;
 
     /** Leaves out the quorum's slowest peer, or else a slow leader that the quorum needs would seem as fast as its followers. */
     private long reportedHopMillis;
@@ -120,6 +121,7 @@ public final class NetworkEstimator {
                 ProgressTracker.MAX_LAG_MILLIS,
                 Math.max(ownWorkMillis, selectQuorumValue(path -> getClaim(path, Heartbeat::workMillis, 0))));
         peerHopMillis = computeHopMillis(getQuorum() - 1, 0);
+        hopSpreadMillis = Math.max(0, peerHopMillis - computeHopMillis((peers.size() + 1) / 2, 0) * 3 / 2);
         hopMillis = computeHopMillis(getQuorum() - 1, ownWorkMillis);
         // A leader compares it with its median peer. At a lower rank, each member could seem slower than the others.
         reportedHopMillis = computeHopMillis(Math.max(getQuorum() - 2, (peers.size() + 1) / 2), ownWorkMillis);
@@ -136,6 +138,11 @@ public final class NetworkEstimator {
     /** Like {@link #getHopMillis}, but without this node's own disk and processors. */
     public long getPeerHopMillis() {
         return peerHopMillis;
+    }
+
+    /** Returns by how much the quorum's hop exceeds 1.5 times the median peer's. A saturation of all nodes does not raise it. */
+    public long getHopSpreadMillis() {
+        return hopSpreadMillis;
     }
 
     /** Returns the time that a computation and a write take in the quorum. */

@@ -227,7 +227,7 @@ public final class Replica {
         validator = new BlockValidator(context, tree);
         BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
         CodeRatePolicy codeRate = new CodeRatePolicy(context, progress, estimator, uplink);
-        relayBudget = new RelayBudget(context);
+        relayBudget = new RelayBudget(context, estimator, uplink);
         receiver = new BlockReceiver(
                 context,
                 progress,

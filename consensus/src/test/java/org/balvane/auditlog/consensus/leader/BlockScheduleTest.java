@@ -32,7 +32,7 @@ class BlockScheduleTest {
     private final BlockHeader termStart = node.chain.startTerm(0).header();
 
     @ParameterizedTest
-    @CsvSource({"0, 1000, 25", "3, 1000, 25", "4, 1000, 100", "14, 1000, 100", "14, 3000, 25"})
+    @CsvSource({"0, 1000, 25", "3, 1000, 25", "4, 1000, 62", "14, 1000, 62", "14, 3000, 25"})
     void blocksAreRarerOnlyWhileSeveralPeersLagOnTheLivePath(int peerCount, long lagMillis, long expectedMillis) {
         commitBlock(1, 100);
         delayPeers(peerCount, lagMillis);
@@ -60,7 +60,7 @@ class BlockScheduleTest {
         commitBlock(1, 100);
         node.measurePeers(delayPeers(4, 3000), new Figures(60, 0, 20_000, Integer.MAX_VALUE));
 
-        assertThat(getIntervalMillis()).isEqualTo(100);
+        assertThat(getIntervalMillis()).isEqualTo(62);
     }
 
     @ParameterizedTest

@@ -18,7 +18,7 @@ enum Fault {
     PAUSES,
     /** f followers crash. */
     FOLLOWERS_CRASH,
-    /** Likewise, and one more follower, which every quorum then needs, is descheduled for up to 100 ms at a time. */
+    /** Likewise, and one more follower, which every quorum then needs, takes 110 ms longer for each sync. */
     SLOW_BARE_QUORUM,
     /** f followers crash, and start again after 5 s. */
     FOLLOWERS_RESTART,
@@ -36,8 +36,8 @@ enum Fault {
     private static final int PAUSED_COUNT = 3;
     private static final int PAUSE_MILLIS = 300;
     private static final int DELAY_MILLIS = 60;
+    private static final int SLOW_SYNC_MILLIS = 110;
     private static final int DOWNTIME_MILLIS = 5000;
-    private static final int MAX_DESCHEDULED_MILLIS = Integer.getInteger("D", 100);
 
     /** Returns the faulty members. Their entries do not count toward the latencies. */
     MemberSet selectMembers(Settings settings) {
@@ -56,7 +56,11 @@ enum Fault {
     }
 
     boolean isCrash() {
-        return this == FOLLOWERS_CRASH || this == SLOW_BARE_QUORUM || this == FOLLOWERS_RESTART || this == LEADER_CRASHES || isDelay();
+        return this == FOLLOWERS_CRASH
+                || this == SLOW_BARE_QUORUM
+                || this == FOLLOWERS_RESTART
+                || this == LEADER_CRASHES
+                || isDelay();
     }
 
     void start(SimulatedShard shard, MemberSet members, Set<Lie> lies) {
@@ -73,7 +77,7 @@ enum Fault {
                     .subtract(members)
                     .without(shard.getLeader())
                     .toArray();
-            descheduleRepeatedly(shard, shard.getNode(survivors[survivors.length - 1]));
+            shard.getNode(survivors[survivors.length - 1]).setExtraSyncMillis(SLOW_SYNC_MILLIS);
         } else if (this == FOLLOWERS_RESTART) {
             shard.getSimulation().getLoop().schedule(DOWNTIME_MILLIS, () -> members.forEach(shard::start));
         }
@@ -88,14 +92,6 @@ enum Fault {
 
     private boolean isDelay() {
         return this == BUSIEST_DELAYED || this == SUCCESSOR_DELAYED;
-    }
-
-    /** The node runs for half of the time. */
-    private static void descheduleRepeatedly(SimulatedShard shard, SimulatedNode node) {
-        long pauseMillis = 1 + shard.getSimulation().getRandom().nextInt(MAX_DESCHEDULED_MILLIS);
-        node.pause();
-        shard.getSimulation().getLoop().schedule(pauseMillis, node::resume);
-        shard.getSimulation().getLoop().schedule(2 * pauseMillis, () -> descheduleRepeatedly(shard, node));
     }
 
     private static void pauseRepeatedly(SimulatedShard shard, MemberSet members) {

@@ -97,7 +97,11 @@ final class SweepRun {
         recorder.setLightMembers(load.selectMembersBelow(plan.getEqualShare()));
         MemberSet narrowed = switch (plan.parameters().variant()) {
             case NARROWED -> allMembers;
-            case FOLLOWERS -> selectFollowers(plan.options().narrowCount > 0 ? plan.options().narrowCount : plan.settings().getFaultLimit() + 1);
+            case FOLLOWERS ->
+                selectFollowers(
+                        plan.options().narrowCount > 0
+                                ? plan.options().narrowCount
+                                : plan.settings().getFaultLimit() + 1);
             case LEADER -> MemberSet.of(initialLeader);
             default -> MemberSet.EMPTY;
         };
@@ -122,7 +126,8 @@ final class SweepRun {
 
     /** Returns at most {@code count} followers without a fault, drawn at random. */
     private MemberSet selectFollowers(int count) {
-        return RandomChoices.chooseMembers(simulation.getRandom(), allMembers.without(initialLeader).subtract(faultyMembers), count);
+        return RandomChoices.chooseMembers(
+                simulation.getRandom(), allMembers.without(initialLeader).subtract(faultyMembers), count);
     }
 
     /** Returns the seconds until every earlier entry has a receipt. Gives up below half of the capacity. */

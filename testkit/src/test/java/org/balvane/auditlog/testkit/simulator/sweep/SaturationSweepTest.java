@@ -88,6 +88,32 @@ final class SaturationSweepTest {
         assertNoFailure(new SweepCase(Variant.SHARED, 16, 25, 300, 0, 20, 2, 1, 41));
     }
 
+    /** The load needs more than the narrow links have, unless they carry fewer chunks or the quorum is bare. */
+    @ParameterizedTest
+    @CsvSource({"NONE, 400", "FOLLOWERS_CRASH, 800"})
+    void tenNarrowMembersKeepUp(Fault fault, long maxP99Millis) {
+        RunOptions options = createShortRun(6);
+        options.entriesPerSecond = 5000;
+        options.wideLinkMegabits = 1000;
+        options.narrowCount = 10;
+        options.fault = fault;
+
+        SweepResult result = SweepRun.runCase(new SweepCase(Variant.FOLLOWERS, 45, 83, 70, 2, 70, 1, 1, 1), options);
+
+        assertThat(result.latencies().all().getPercentile(99)).as("%s", result).isLessThan(maxP99Millis);
+    }
+
+    @Test
+    void bareQuorumWithASlowDiskKeepsItsThroughput() {
+        RunOptions options = createShortRun(12);
+        options.entriesPerSecond = 6000;
+        options.fault = Fault.SLOW_BARE_QUORUM;
+
+        SweepResult result = SweepRun.runCase(new SweepCase(Variant.NARROW, 16, 1000, 70, 2, 70, 1, 1, 2), options);
+
+        assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99");
+    }
+
     /** The load is below the capacity, but the votes of ten blocks a second are not. */
     @Test
     void slowProcessorsCarryALightLoadWithoutAGrowingDelay() {
