@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.client.lookup.LocalIndex;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -247,6 +248,17 @@ public final class AuditLogClient implements AutoCloseable {
     public LookupVerdict findMatches(LookupQuery query, KeyRing keys, Match.Sink sink)
             throws IOException, VerificationException, InterruptedException {
         return Lookup.findMatches(new SearchableCluster(this, keys), query, keys, sink);
+    }
+
+    /** Runs a lookup that reads only the entries that {@code index} selects. */
+    public LookupVerdict findIndexedMatches(LookupQuery query, LocalIndex index, Match.Sink sink)
+            throws IOException, VerificationException, InterruptedException {
+        return Lookup.findMatches(new LocallyIndexedCluster(this, index), query, new KeyRing(List.of(config.getSealingDirectory())), sink);
+    }
+
+    /** Returns an index after {@code prunedIndex} that a node holds, or the tree size of {@code head}. */
+    public long findHeldIndex(CertifiedCheckpoint head, long prunedIndex) throws IOException, VerificationException, InterruptedException {
+        return ClusterSearch.findHeldIndex(getShard(head.checkpoint().origin().shard()), head, prunedIndex, head.checkpoint().treeSize());
     }
 
     /** Returns a checkpoint that covers every receipt issued so far. */

@@ -34,7 +34,7 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
     void scanEntries(long firstIndex, long endIndex) throws IOException, VerificationException, InterruptedException {
         long untilMillis = search.getQuery().savePeriod().getUntilMillis();
         for (long index = firstIndex; index < endIndex; ) {
-            try (LogReader reader = openReader(index)) {
+            try (LogReader reader = openReader(shard, head, index)) {
                 while (index < endIndex) {
                     List<LogEntry> page = reader.readNext();
                     page = page.subList(0, (int) Math.min(page.size(), endIndex - index));
@@ -45,7 +45,7 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
                     index += page.size();
                 }
             } catch (PrunedException e) {
-                long heldIndex = findHeldIndex(index, endIndex);
+                long heldIndex = findHeldIndex(shard, head, index, endIndex);
                 search.addUnsearched(index, heldIndex - index, String.valueOf(e.getMessage()));
                 index = heldIndex;
             }
@@ -53,13 +53,13 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
     }
 
     /** Returns an index after {@code prunedIndex} that a node holds, or {@code endIndex}. It is the first if one run is pruned. */
-    private long findHeldIndex(long prunedIndex, long endIndex)
+    static long findHeldIndex(ShardContext shard, CertifiedCheckpoint head, long prunedIndex, long endIndex)
             throws IOException, VerificationException, InterruptedException {
         long lowIndex = prunedIndex + 1;
         long highIndex = endIndex;
         while (lowIndex < highIndex) {
             long index = (lowIndex + highIndex) >>> 1;
-            try (LogReader reader = openReader(index)) {
+            try (LogReader reader = openReader(shard, head, index)) {
                 var _ = reader.readSingleEntry();
                 highIndex = index;
             } catch (PrunedException _) {
@@ -69,7 +69,7 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
         return highIndex;
     }
 
-    private LogReader openReader(long index) throws VerificationException {
+    private static LogReader openReader(ShardContext shard, CertifiedCheckpoint head, long index) throws VerificationException {
         return new LogReader(shard, ReadOptions.from(index).withCheckpoint(head));
     }
 

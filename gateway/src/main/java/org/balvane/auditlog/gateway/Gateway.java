@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway;
 
+import org.balvane.auditlog.gateway.http.AgentIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -134,7 +135,9 @@ public final class Gateway {
         // A read at the standby must not take over the stream of requests.
         AccessLog accessLog =
                 new AccessLog(files, settings.failover() == GatewaySettings.Failover.NONE ? requestSpool : sourceSpool);
-        Searches searches = new Searches(client, accessLog);
+        AgentIndex agentIndex = new AgentIndex(client, files.getDataDirectory());
+        supervisor.start("agent-index", agentIndex::refreshForever);
+        Searches searches = new Searches(client, accessLog, agentIndex);
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(

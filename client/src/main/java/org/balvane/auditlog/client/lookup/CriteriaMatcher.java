@@ -33,7 +33,7 @@ final class CriteriaMatcher {
                         .toList())
                 .toList();
         agentTexts = criteria.stream()
-                .filter(criterion -> criterion.parameter().getLabel().startsWith("agent"))
+                .filter(criterion -> criterion.parameter().isAgent())
                 .flatMap(criterion -> criterion.values().stream())
                 .map(KeyText::new)
                 .toList();

@@ -45,6 +45,10 @@ public record EventCriterion(Parameter parameter, List<String> values) {
             return label;
         }
 
+        public boolean isAgent() {
+            return this == AGENT || this == AGENT_IDENTIFIER;
+        }
+
         public List<String> getPaths() {
             return paths;
         }

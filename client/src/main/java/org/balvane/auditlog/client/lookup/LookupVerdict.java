@@ -105,10 +105,10 @@ public record LookupVerdict(
     }
 
     private String formatMethod() {
-        if (query.keys().isEmpty()) {
-            return ", among the audit events";
-        }
         long indexedCount = shards.stream().mapToLong(ShardRange::indexedCount).sum();
+        if (query.keys().isEmpty()) {
+            return (indexedCount == 0 ? "" : ", " + indexedCount + " searched by their agents and not their text") + ", among the audit events";
+        }
         String scope = indexedCount == 0 ? "have or contain the key" : "have the key";
         return (indexedCount == 0 ? "" : ", " + indexedCount + " searched by their keys and not their text")
                 + (query.hasPatientKey() ? "" : ", among the records that " + scope);

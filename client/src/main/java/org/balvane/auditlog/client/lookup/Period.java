@@ -33,7 +33,7 @@ public record Period(@Nullable Instant since, @Nullable Instant until) {
         return (since != null && since.isAfter(time)) || (until != null && until.isAfter(time));
     }
 
-    boolean overlaps(TimeSpan span) {
+    public boolean overlaps(TimeSpan span) {
         return (since == null || !span.end().isBefore(since))
                 && (until == null || span.start().isBefore(until));
     }

@@ -177,7 +177,7 @@ public final class ShardSearch {
         return firstUntimedIndex;
     }
 
-    void addIndexedCount(long entryCount) {
+    public void addIndexedCount(long entryCount) {
         indexedCount += entryCount;
     }
 

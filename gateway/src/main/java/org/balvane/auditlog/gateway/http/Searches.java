@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.client.lookup.LocalIndex;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,13 +43,15 @@ public final class Searches {
 
     private final AuditLogClient client;
     private final AccessLog accessLog;
+    private final AgentIndex agentIndex;
     private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT, true);
     /** By id, the least recently used first. */
     private final SequencedMap<String, SearchResult> results = new LinkedHashMap<>(16, 0.75f, true);
 
     private long keptBytes;
 
-    public Searches(AuditLogClient client, AccessLog accessLog) {
+    public Searches(AuditLogClient client, AccessLog accessLog, AgentIndex agentIndex) {
+        this.agentIndex = agentIndex;
         this.client = client;
         this.accessLog = accessLog;
     }
@@ -105,7 +108,8 @@ public final class Searches {
             throws IOException, VerificationException, InterruptedException {
         Instant time = Instant.now();
         EventSink sink = new EventSink();
-        LookupVerdict verdict = client.findMatches(query, sink);
+        LocalIndex index = agentIndex.findIndex(query, getOwnMemberName());
+        LookupVerdict verdict = index == null ? client.findMatches(query, sink) : client.findIndexedMatches(query, index, sink);
         if (verdict.omissions().stream().anyMatch(omission -> omission.kind() == Omission.Kind.OVER_LIMIT)) {
             throw createSizeError();
         }

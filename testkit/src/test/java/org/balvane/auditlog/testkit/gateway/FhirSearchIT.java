@@ -32,7 +32,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Searches for AuditEvents, through HAPI's client with its strict parser and through plain HTTP. */
 final class FhirSearchIT {
-    private static final String ATNA_MESSAGE = """
+    static final String ATNA_MESSAGE = """
             <AuditMessage><EventIdentification EventActionCode="R" EventDateTime="2026-03-09T10:00:00Z" EventOutcomeIndicator="0">
             <EventID csd-code="110110" codeSystemName="DCM" originalText="Patient Record"/></EventIdentification>
             <ActiveParticipant UserID="nurse4" UserName="Zo&#235; &lt;b&gt;" UserIsRequestor="true"/>
