@@ -51,9 +51,9 @@ def _decompress_content(plaintext: bytes) -> bytes:
 def _list_authors(chain: ConfigurationChain, receipt: Receipt) -> set[bytes]:
     """Returns the identifier of each occupant of the receipt's member number, since the epoch of the entry is unknown."""
     authorities = {
-        member.tls_authority
-        for epoch in range(receipt.checkpoint.epoch + 1)
-        for member in chain.get_configuration(epoch).members[receipt.member : receipt.member + 1]
+        configuration.members[receipt.member].tls_authority
+        for configuration in map(chain.get_configuration, range(receipt.checkpoint.epoch + 1))
+        if receipt.member in configuration.voters
     }
     return {compute_hash(chain.genesis.hash + receipt.member.to_bytes(2) + item)[:_AUTHOR_LENGTH] for item in authorities}
 
@@ -72,8 +72,12 @@ def _open_entry(stored_entry: bytes, entry_key: bytes, authors: set[bytes]) -> t
         )
     decoder = Decoder(stored_entry)
     require(decoder.read_raw(len(_SEALED_PREFIX)) == _SEALED_PREFIX, "the transferred entry is not sealed")
-    version = check_range("the seal version", decoder.read_u8(), 2 if is_transfer else 1, 2)
-    decoder.read_raw(check_range("the recipient count", decoder.read_u32(), 0, 16) * _WRAPPED_KEY_LENGTH + _SALT_LENGTH)
+    version, known_versions = decoder.read_u8(), (2, 4) if is_transfer else (1, 2, 4)
+    require(version in known_versions, f"the seal version is {version}; expected one of {known_versions}")
+    decoder.read_raw(check_range("the recipient count", decoder.read_u32(), 0, 16) * _WRAPPED_KEY_LENGTH)
+    if version == 4:
+        _entry_class, _tag_secret_id = check_range("the entry class", decoder.read_u8(), 0, 4), decoder.read_u32()
+    decoder.read_raw(_SALT_LENGTH)
     commitment, ciphertext = decoder.read_raw(_KEY_LENGTH), decoder.read_remainder()
     keys = HKDFExpand(SHA256(), 2 * _KEY_LENGTH, b"auditlog seal v1 cipher key").derive(entry_key)
     require(keys[_KEY_LENGTH:] == commitment, "entry_key is not the key that the sealed entry commits to")
@@ -84,7 +88,7 @@ def _open_entry(stored_entry: bytes, entry_key: bytes, authors: set[bytes]) -> t
     content = Decoder(_decompress_content(plaintext))
     key = content.read_raw(check_range("the key length", content.read_u16(), 0, MAX_KEY_LENGTH))
     data = content.read_raw(check_range("the data length", content.read_u32(), 1, _MAX_DATA_LENGTH))
-    if version == 2:
+    if version > 1:
         author = content.read_raw(_AUTHOR_LENGTH)
         require(is_transfer or author in authors, "the entry was sealed by another member than the one that appended it")
     content.check_end()

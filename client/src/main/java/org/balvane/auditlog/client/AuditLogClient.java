@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.client.lookup.LocalIndex;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.client.lookup.LocalIndex;
 import org.balvane.auditlog.client.lookup.Lookup;
 import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
@@ -253,12 +253,21 @@ public final class AuditLogClient implements AutoCloseable {
     /** Runs a lookup that reads only the entries that {@code index} selects. */
     public LookupVerdict findIndexedMatches(LookupQuery query, LocalIndex index, Match.Sink sink)
             throws IOException, VerificationException, InterruptedException {
-        return Lookup.findMatches(new LocallyIndexedCluster(this, index), query, new KeyRing(List.of(config.getSealingDirectory())), sink);
+        return Lookup.findMatches(
+                new LocallyIndexedCluster(this, index),
+                query,
+                new KeyRing(List.of(config.getSealingDirectory())),
+                sink);
     }
 
     /** Returns an index after {@code prunedIndex} that a node holds, or the tree size of {@code head}. */
-    public long findHeldIndex(CertifiedCheckpoint head, long prunedIndex) throws IOException, VerificationException, InterruptedException {
-        return ClusterSearch.findHeldIndex(getShard(head.checkpoint().origin().shard()), head, prunedIndex, head.checkpoint().treeSize());
+    public long findHeldIndex(CertifiedCheckpoint head, long prunedIndex)
+            throws IOException, VerificationException, InterruptedException {
+        return ClusterSearch.findHeldIndex(
+                getShard(head.checkpoint().origin().shard()),
+                head,
+                prunedIndex,
+                head.checkpoint().treeSize());
     }
 
     /** Returns a checkpoint that covers every receipt issued so far. */

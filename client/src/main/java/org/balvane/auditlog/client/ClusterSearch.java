@@ -69,7 +69,8 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
         return highIndex;
     }
 
-    private static LogReader openReader(ShardContext shard, CertifiedCheckpoint head, long index) throws VerificationException {
+    private static LogReader openReader(ShardContext shard, CertifiedCheckpoint head, long index)
+            throws VerificationException {
         return new LogReader(shard, ReadOptions.from(index).withCheckpoint(head));
     }
 

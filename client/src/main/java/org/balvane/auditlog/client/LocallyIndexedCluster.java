@@ -22,7 +22,8 @@ record LocallyIndexedCluster(AuditLogClient client, LocalIndex index) implements
         long treeSize = head.checkpoint().treeSize();
         ClusterSearch scan = new ClusterSearch(shard, head, search);
         long startIndex = scan.startRange().index();
-        LocalIndex.Selection selection = treeSize < VerifiedIndexSearch.MIN_ENTRY_COUNT ? null : index.selectEntries(head);
+        LocalIndex.Selection selection =
+                treeSize < VerifiedIndexSearch.MIN_ENTRY_COUNT ? null : index.selectEntries(head);
         if (selection == null) {
             scan.scanEntries(startIndex, treeSize);
             return;
@@ -31,7 +32,9 @@ record LocallyIndexedCluster(AuditLogClient client, LocalIndex index) implements
         search.addIndexedCount(treeSize - selection.firstIndex());
         try (SpanReader reader = new SpanReader(shard, head)) {
             reader.readSpans(
-                    selection.indexes().stream().map(first -> new SpanReader.Span(first, first + 1)).toList(),
+                    selection.indexes().stream()
+                            .map(first -> new SpanReader.Span(first, first + 1))
+                            .toList(),
                     (span, entries, pruned) -> {
                         search.addPage(entries);
                         if (pruned != null) {

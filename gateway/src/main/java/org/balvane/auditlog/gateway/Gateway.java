@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway;
 
-import org.balvane.auditlog.gateway.http.AgentIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.http.AccessLog;
 import org.balvane.auditlog.gateway.http.AccountingPage;
+import org.balvane.auditlog.gateway.http.AgentIndex;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
 import org.balvane.auditlog.gateway.http.Appender;
 import org.balvane.auditlog.gateway.http.DisclosureWriter;

@@ -107,7 +107,8 @@ public record LookupVerdict(
     private String formatMethod() {
         long indexedCount = shards.stream().mapToLong(ShardRange::indexedCount).sum();
         if (query.keys().isEmpty()) {
-            return (indexedCount == 0 ? "" : ", " + indexedCount + " searched by their agents and not their text") + ", among the audit events";
+            return (indexedCount == 0 ? "" : ", " + indexedCount + " searched by their agents and not their text")
+                    + ", among the audit events";
         }
         String scope = indexedCount == 0 ? "have or contain the key" : "have the key";
         return (indexedCount == 0 ? "" : ", " + indexedCount + " searched by their keys and not their text")

@@ -27,7 +27,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.gateway.http.AgentPostings.Posting;
@@ -69,7 +68,9 @@ public final class AgentIndex {
         this.client = client;
         member = client.getConfig().getHomeMember();
         directory = dataDirectory.resolve("agent-index").resolve(AgentPostings.VERSION + "-" + member);
-        shardLocks = Stream.generate(() -> new ReentrantLock(true)).limit(client.getShardCount()).toList();
+        shardLocks = Stream.generate(() -> new ReentrantLock(true))
+                .limit(client.getShardCount())
+                .toList();
     }
 
     /** Keeps an existing index current, so that a search has little to add. */
@@ -96,13 +97,19 @@ public final class AgentIndex {
                 .filter(criterion -> criterion.parameter().isAgent())
                 .findFirst()
                 .orElse(null);
-        if (agents == null || !query.keys().isEmpty() || !query.savePeriod().equals(Period.ALL) || !query.members().equals(List.of(ownMember))) {
+        if (agents == null
+                || !query.keys().isEmpty()
+                || !query.savePeriod().equals(Period.ALL)
+                || !query.members().equals(List.of(ownMember))) {
             return null;
         }
         List<String> terms = Stream.concat(
                         Stream.of(AgentPostings.UNCLASSIFIED_TERM),
                         agents.values().stream()
-                                .flatMap(value -> Stream.of(value, EventTree.Token.parseReference(value, null).value()))
+                                .flatMap(value -> Stream.of(
+                                        value,
+                                        EventTree.Token.parseReference(value, null)
+                                                .value()))
                                 .map(AgentPostings::computeTerm))
                 .distinct()
                 .toList();
@@ -110,7 +117,10 @@ public final class AgentIndex {
             try {
                 return selectEntries(head, terms, query.eventPeriod());
             } catch (RocksDBException e) {
-                LOG.warn("Scanning, since the agent index is unusable: {}. To rebuild it, delete {} and restart", e.getMessage(), directory);
+                LOG.warn(
+                        "Scanning, since the agent index is unusable: {}. To rebuild it, delete {} and restart",
+                        e.getMessage(),
+                        directory);
                 return null;
             }
         };
@@ -125,7 +135,10 @@ public final class AgentIndex {
         try (RocksIterator rows = openDatabase().newIterator()) {
             for (String term : terms) {
                 Bytes prefix = startKey(shard, term).toBytes();
-                for (rows.seek(startKey(shard, term).writeI64(firstIndex).toBytes().toByteArray());
+                for (rows.seek(startKey(shard, term)
+                                .writeI64(firstIndex)
+                                .toBytes()
+                                .toByteArray());
                         rows.isValid() && Bytes.wrap(rows.key()).startsWith(prefix);
                         rows.next()) {
                     long index = new Decoder(Bytes.wrap(rows.key()).slice(prefix.length(), Long.BYTES)).readU64();
@@ -143,7 +156,8 @@ public final class AgentIndex {
     }
 
     /** Indexes the tree of {@code head}. If some of it is pruned, the range starts again after that, and searches report the rest. */
-    private Range updateShard(CertifiedCheckpoint head) throws IOException, VerificationException, InterruptedException, RocksDBException {
+    private Range updateShard(CertifiedCheckpoint head)
+            throws IOException, VerificationException, InterruptedException, RocksDBException {
         int shard = head.checkpoint().origin().shard();
         long treeSize = head.checkpoint().treeSize();
         shardLocks.get(shard).lockInterruptibly();
@@ -151,11 +165,16 @@ public final class AgentIndex {
             Range range = readRange(shard);
             while (range.endIndex() < treeSize) {
                 Opener opener = client.getConfig().getSealingDirectory().createOpener();
-                try (LogReader reader = client.read(shard, ReadOptions.from(range.endIndex()).withCheckpoint(head))) {
+                try (LogReader reader =
+                        client.read(shard, ReadOptions.from(range.endIndex()).withCheckpoint(head))) {
                     reader.limitDataToMember(member);
                     while (range.endIndex() < treeSize) {
                         List<LogEntry> page = reader.readNext();
-                        range = writePage(shard, page, opener, new Range(range.firstIndex(), page.getLast().getIndex() + 1));
+                        range = writePage(
+                                shard,
+                                page,
+                                opener,
+                                new Range(range.firstIndex(), page.getLast().getIndex() + 1));
                     }
                 } catch (PrunedException _) {
                     long heldIndex = client.findHeldIndex(head, range.endIndex());
@@ -168,18 +187,32 @@ public final class AgentIndex {
         }
     }
 
-    private Range writePage(int shard, List<LogEntry> page, Opener opener, Range range) throws IOException, RocksDBException {
-        List<LogEntry> entries = page.stream().filter(entry -> entry.getLeaf().producer().member() == member).toList();
-        List<List<Posting>> postings = entries.parallelStream().map(entry -> AgentPostings.listPostings(opener.open(entry))).toList();
+    private Range writePage(int shard, List<LogEntry> page, Opener opener, Range range)
+            throws IOException, RocksDBException {
+        List<LogEntry> entries = page.stream()
+                .filter(entry -> entry.getLeaf().producer().member() == member)
+                .toList();
+        List<List<Posting>> postings = entries.parallelStream()
+                .map(entry -> AgentPostings.listPostings(opener.open(entry)))
+                .toList();
         try (WriteBatch batch = new WriteBatch()) {
             for (int position = 0; position < entries.size(); position++) {
                 for (Posting posting : postings.get(position)) {
                     batch.put(
-                            startKey(shard, posting.term()).writeI64(entries.get(position).getIndex()).toBytes().toByteArray(),
+                            startKey(shard, posting.term())
+                                    .writeI64(entries.get(position).getIndex())
+                                    .toBytes()
+                                    .toByteArray(),
                             encodeTime(posting.time()));
                 }
             }
-            batch.put(encodeRangeKey(shard), new Encoder().writeI64(range.firstIndex()).writeI64(range.endIndex()).toBytes().toByteArray());
+            batch.put(
+                    encodeRangeKey(shard),
+                    new Encoder()
+                            .writeI64(range.firstIndex())
+                            .writeI64(range.endIndex())
+                            .toBytes()
+                            .toByteArray());
             openDatabase().write(writeOptions, batch);
         }
         return range;
@@ -187,13 +220,19 @@ public final class AgentIndex {
 
     private Range readRange(int shard) throws IOException, RocksDBException {
         byte[] value = openDatabase().get(encodeRangeKey(shard));
-        return value == null ? new Range(0, 0) : Decoder.decode(Bytes.wrap(value), decoder -> new Range(decoder.readU64(), decoder.readU64()));
+        return value == null
+                ? new Range(0, 0)
+                : Decoder.decode(Bytes.wrap(value), decoder -> new Range(decoder.readU64(), decoder.readU64()));
     }
 
     private synchronized RocksDB openDatabase() throws IOException, RocksDBException {
         if (database == null) {
             Files.createDirectories(directory);
-            try (Options options = new Options().setCreateIfMissing(true).setWriteBufferSize(16 << 20).setMaxOpenFiles(256).setKeepLogFileNum(1)) {
+            try (Options options = new Options()
+                    .setCreateIfMissing(true)
+                    .setWriteBufferSize(16 << 20)
+                    .setMaxOpenFiles(256)
+                    .setKeepLogFileNum(1)) {
                 database = RocksDB.open(options, directory.toString());
             }
         }
@@ -205,18 +244,25 @@ public final class AgentIndex {
     }
 
     private static Encoder startKey(int shard, String term) {
-        return new Encoder().writeU16(shard).writeRaw(Hash.compute(Bytes.fromUtf8(term)).toBytes().slice(0, TERM_HASH_BYTES));
+        return new Encoder()
+                .writeU16(shard)
+                .writeRaw(Hash.compute(Bytes.fromUtf8(term)).toBytes().slice(0, TERM_HASH_BYTES));
     }
 
     private static byte[] encodeTime(@Nullable TimeSpan time) {
         return time == null
                 ? new byte[0]
-                : new Encoder().writeI64(time.start().getEpochSecond()).writeI64(time.end().getEpochSecond() + 1).toBytes().toByteArray();
+                : new Encoder()
+                        .writeI64(time.start().getEpochSecond())
+                        .writeI64(time.end().getEpochSecond() + 1)
+                        .toBytes()
+                        .toByteArray();
     }
 
     private static boolean mayOverlap(Bytes encodedTime, Period period) {
         Decoder decoder = new Decoder(encodedTime);
         return encodedTime.length() == 0
-                || period.overlaps(new TimeSpan(Instant.ofEpochSecond(decoder.readI64()), Instant.ofEpochSecond(decoder.readI64())));
+                || period.overlaps(new TimeSpan(
+                        Instant.ofEpochSecond(decoder.readI64()), Instant.ofEpochSecond(decoder.readI64())));
     }
 }

@@ -1,9 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.format.json.GapNotice;
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.format.json.UnkeyedNotice;
 import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.EventTree;
@@ -11,6 +9,8 @@ import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.client.lookup.EventCriterion;
 import org.balvane.auditlog.client.seal.EntryView;
+import org.balvane.auditlog.format.json.GapNotice;
+import org.balvane.auditlog.format.json.UnkeyedNotice;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the terms under which the {@link AgentIndex} lists an entry. A change of these rules needs a new {@link #VERSION}. */

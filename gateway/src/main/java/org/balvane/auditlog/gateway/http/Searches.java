@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.client.lookup.LocalIndex;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.EventTree;
 import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.TimeSpan;
+import org.balvane.auditlog.client.lookup.LocalIndex;
 import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.lookup.Match;
@@ -109,7 +109,8 @@ public final class Searches {
         Instant time = Instant.now();
         EventSink sink = new EventSink();
         LocalIndex index = agentIndex.findIndex(query, getOwnMemberName());
-        LookupVerdict verdict = index == null ? client.findMatches(query, sink) : client.findIndexedMatches(query, index, sink);
+        LookupVerdict verdict =
+                index == null ? client.findMatches(query, sink) : client.findIndexedMatches(query, index, sink);
         if (verdict.omissions().stream().anyMatch(omission -> omission.kind() == Omission.Kind.OVER_LIMIT)) {
             throw createSizeError();
         }

@@ -25,7 +25,8 @@ final class AgentIndexIT {
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
                 GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60").start()) {
             appendEvents(gateway, 0, 4500);
-            assertThat(gateway.post("/v1/entries", FhirSearchIT.ATNA_MESSAGE).statusCode()).isEqualTo(201);
+            assertThat(gateway.post("/v1/entries", FhirSearchIT.ATNA_MESSAGE).statusCode())
+                    .isEqualTo(201);
             expectEvents(gateway, "agent=Practitioner/7", 9, "provably complete");
             expectEvents(gateway, "agent=7,Practitioner/8&date=2026-03-08", 1, "provably complete");
             expectEvents(gateway, "agent.identifier=nurse4", 1, "provably complete");
@@ -33,7 +34,9 @@ final class AgentIndexIT {
 
             gateway.kill();
             appendEvents(gateway.start(), 4500, 5000);
-            assertThat(gateway.post("/v1/entries", "{\"resourceType\":\"AuditEvent\",\"agent\":[").statusCode()).isEqualTo(201);
+            assertThat(gateway.post("/v1/entries", "{\"resourceType\":\"AuditEvent\",\"agent\":[")
+                            .statusCode())
+                    .isEqualTo(201);
             expectEvents(gateway, "agent=Practitioner/7", 10, "no well-formed audit events");
         }
     }
@@ -51,7 +54,8 @@ final class AgentIndexIT {
     }
 
     /** {@code _lastUpdated} makes the gateway scan. */
-    private static void expectEvents(GatewayProcess gateway, String query, int expectedCount, String expectedVerdict) throws Exception {
+    private static void expectEvents(GatewayProcess gateway, String query, int expectedCount, String expectedVerdict)
+            throws Exception {
         List<JsonNode> indexed = fetchResources(gateway, query);
         List<JsonNode> scanned = fetchResources(gateway, query + "&_lastUpdated=ge1970");
 
@@ -64,13 +68,21 @@ final class AgentIndexIT {
     private static List<JsonNode> fetchResources(GatewayProcess gateway, String query) throws Exception {
         HttpResponse<String> response = gateway.get("reader", "/fhir/AuditEvent?" + query);
         assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-        return GatewayProcess.JSON.readTree(response.body()).get("entry").valueStream().map(entry -> entry.get("resource")).toList();
+        return GatewayProcess.JSON
+                .readTree(response.body())
+                .get("entry")
+                .valueStream()
+                .map(entry -> entry.get("resource"))
+                .toList();
     }
 
     private static void appendEvents(GatewayProcess gateway, int firstNumber, int endNumber) throws Exception {
         String events = IntStream.range(firstNumber, endNumber)
-                .mapToObj(number -> FhirSearchIT.createEvent("e" + number, 1 + number % 27, "Practitioner/" + number % 500, List.of("Patient/" + number)))
+                .mapToObj(number -> FhirSearchIT.createEvent(
+                        "e" + number, 1 + number % 27, "Practitioner/" + number % 500, List.of("Patient/" + number)))
                 .collect(Collectors.joining("\n"));
-        assertThat(gateway.post("/v1/batches", events, "Content-Type", "application/x-ndjson").statusCode()).isEqualTo(200);
+        assertThat(gateway.post("/v1/batches", events, "Content-Type", "application/x-ndjson")
+                        .statusCode())
+                .isEqualTo(200);
     }
 }

@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -396,7 +397,11 @@ class GatewayRecordsIT {
 
         assertThat(last.get("complete").asBoolean()).isFalse();
         assertThat(last.get("verdict").asString()).startsWith("3 entries").contains("may be missing");
-        assertThat(last).isEqualTo(parseLastLine(requestLookup("complete=true")));
+        // Each request appends an access entry, so only the sizes of the shards may differ.
+        assertThat(Stream.of(last, parseLastLine(requestLookup("complete=true")))
+                        .map(verdict -> verdict.toString().replaceAll("(total size |\"size\":)\\d+", "$1"))
+                        .distinct())
+                .hasSize(1);
         expectProblem(requestLookup("complete=false", "Lookup-Cursor", cursor), 400, "another lookup");
     }
 
