@@ -75,6 +75,9 @@ byte term_votes[TERM_COUNT * HONEST_COUNT] = NONE; /* the rank of the vote's loc
 byte proven_term = 1;            /* the highest term that a quorum of suspicions opens */
 byte suspecting_nodes;           /* those that have entered proven_term, and so may suspect its leader */
 byte committed;                  /* the highest committed block; a receipt for it may exist */
+#ifdef ESCROW
+byte readable;                   /* the highest block about whose escrowed signatures the liars learn anything */
+#endif
 
 byte rollback_count;
 byte rolled_back_nodes;            /* those that still count as faulty */
@@ -94,7 +97,7 @@ byte active_term;
 
 /* Scratch variables of deterministic steps; not part of the state. */
 hidden byte i, j, lowest_term, swapped;
-hidden byte agreement, validity, freshness, availability, no_final_commit;
+hidden byte agreement, validity, freshness, availability, secrecy, no_final_commit;
 
 /* Asserts through a variable, so that Spin's message names the property. */
 inline check_property(property, condition) {
@@ -297,7 +300,7 @@ inline send_prepare(node, slot, parent) {
 #define COUNTS_FOR(block, ancestor) (EXTENDS(block, ancestor) && TERM_OF(block) == TERM_OF(ancestor))
 #endif
 
-/* A node signs a checkpoint only after a quorum of commit votes, so no receipt precedes that quorum. */
+/* A quorum of checkpoint signatures, plain or escrowed, takes a quorum of commit votes, so no receipt precedes that. */
 #ifdef BUG_TENTATIVE_AS_FINAL
 /* Signs the checkpoint with the commit vote. Peers take f + 1 signatures, one of them honest, for proof of a commit. */
 #define IS_COMMITTED_BY(votes) ((votes) != 0)
@@ -322,6 +325,25 @@ inline commit_block(block) {
     }
 }
 
+#ifdef ESCROW
+/* A commit vote reveals its sender's pads, and the liars know their own. An escrow key stays secret up to this many. */
+#ifdef BUG_SHORT_ESCROW_KEY
+#define SECRET_PAD_COUNT (MEMBER_COUNT - QUORUM + (MEMBER_COUNT - 1) / 3 - 1)
+#else
+#define SECRET_PAD_COUNT (MEMBER_COUNT - QUORUM + (MEMBER_COUNT - 1) / 3)
+#endif
+
+/* A committed block is readable too, so no readable block is ever replaced. */
+inline reveal_pads(block) {
+    if
+    :: SIZE(commit_votes[block]) + LIAR_COUNT > SECRET_PAD_COUNT ->
+        check_property(secrecy, (EXTENDS(block, readable) || EXTENDS(readable, block)));
+        readable = (EXTENDS(block, readable) -> block : readable)
+    :: else
+    fi
+}
+#endif
+
 inline send_commit(node, slot) {
     memory[node].lock = OWN_BLOCK(node, slot);
     sync_vote_state(node);
@@ -329,6 +351,9 @@ inline send_commit(node, slot) {
         if
         :: COUNTS_FOR(memory[node].lock, i) ->
             add_vote(commit_votes[i], node);
+#ifdef ESCROW
+            reveal_pads(i);
+#endif
             if
             :: IS_COMMITTED_BY(commit_votes[i]) -> commit_block(i)
             :: else

@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 
 /**
@@ -28,6 +29,9 @@ public interface ReplicaHost {
     default boolean permitsResignation() {
         return true;
     }
+
+    /** Returns 32 bytes in a new array, which no other process can predict. */
+    Bytes generateSecret();
 
     void schedule(long delayMillis, Runnable callback);
 

@@ -71,6 +71,11 @@ public final class ManualHost implements ReplicaHost, ReplicaStore, ReplicaListe
     }
 
     @Override
+    public Bytes generateSecret() {
+        return Bytes.wrap(new byte[32]);
+    }
+
+    @Override
     public void schedule(long delayMillis, Runnable callback) {
         events.add(new Event(timeMillis + delayMillis, nextSequence++, callback));
     }

@@ -17,6 +17,8 @@ public enum LedgerRule {
     SESSION_NONCES(3),
     /** A configuration may have an extension. */
     CONFIGURATION_EXTENSION(4),
+    /** Commit votes carry encrypted checkpoint signatures. The log is the same without it. */
+    SIGNATURE_ESCROW(4),
     /** A member revokes the TLS certificates of its operator and nodes. */
     CERTIFICATE_REVOCATION(4),
     /** The state names the members that have reported on a window after the first. */

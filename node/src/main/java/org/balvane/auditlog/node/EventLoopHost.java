@@ -1,6 +1,7 @@
 package org.balvane.auditlog.node;
 
 import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -8,6 +9,7 @@ import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.node.intake.MessageFilter;
 import org.balvane.auditlog.transport.datagram.PathMonitor;
@@ -42,6 +44,13 @@ final class EventLoopHost implements ReplicaHost, Executor {
     @Override
     public long getTimeMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / timerScale;
+    }
+
+    @Override
+    public Bytes generateSecret() {
+        byte[] secret = new byte[32];
+        new SecureRandom().nextBytes(secret);
+        return Bytes.wrap(secret);
     }
 
     @Override

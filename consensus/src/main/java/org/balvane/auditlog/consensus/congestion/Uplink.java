@@ -2,7 +2,7 @@ package org.balvane.auditlog.consensus.congestion;
 
 import java.util.Arrays;
 import org.balvane.auditlog.consensus.ReplicaHost;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
@@ -114,7 +114,7 @@ public final class Uplink {
         } else if (message.getPriority() == Priority.CONTROL) {
             transmit(recipients, message);
             // A heartbeat that leaves with a vote shares its packet.
-            if (message instanceof Commit && recipients.equals(context.getOtherVoters())) {
+            if (message instanceof CommitVote && recipients.equals(context.getOtherVoters())) {
                 sendHeartbeats(Context.TICK_MILLIS);
             }
         } else if (queue.isEmpty() && refillCredit() >= (long) message.estimateWireBytes() * (recipients.size() - 1)) {

@@ -14,7 +14,8 @@ public sealed interface Message extends Encodable
                 Heartbeat,
                 Prepare,
                 EarlyPrepare,
-                Commit,
+                CommitVote,
+                EscrowPads,
                 CheckpointVote,
                 Forward,
                 ForwardRequest,
@@ -48,6 +49,8 @@ public sealed interface Message extends Encodable
             .register(1, Proposal.class, Proposal::readFrom, Limits.MAX_PAYLOAD_BYTES)
             .register(2, Prepare.class, Prepare::readFrom)
             .register(3, Commit.class, Commit::readFrom)
+            .register(61, EscrowCommit.class, EscrowCommit::readFrom)
+            .register(62, EscrowPads.class, EscrowPads::readFrom)
             .register(4, CheckpointVote.class, CheckpointVote::readFrom)
             .register(5, Forward.class, Forward::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
             .register(6, ForwardRequest.class, ForwardRequest::readFrom)

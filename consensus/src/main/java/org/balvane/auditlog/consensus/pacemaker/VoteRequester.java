@@ -1,6 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
@@ -38,7 +38,7 @@ public final class VoteRequester {
 
     // This node's votes as of the previous tick: its peers have had time to cast the same.
     private @Nullable BlockId prepared;
-    private @Nullable Commit commit;
+    private @Nullable CommitVote commit;
     private @Nullable Checkpoint signed;
 
     public VoteRequester(

@@ -34,11 +34,12 @@ import org.balvane.auditlog.consensus.mempool.ServiceMeter;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.DisseminationMessage;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.EscalationChunks;
+import org.balvane.auditlog.consensus.message.EscrowPads;
 import org.balvane.auditlog.consensus.message.EvidenceRequest;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
@@ -99,6 +100,8 @@ import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.Convictions;
 import org.balvane.auditlog.consensus.safety.Elector;
 import org.balvane.auditlog.consensus.safety.EquivocationDetector;
+import org.balvane.auditlog.consensus.safety.EscrowTally;
+import org.balvane.auditlog.consensus.safety.EscrowVoter;
 import org.balvane.auditlog.consensus.safety.HeaderRegistry;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.PrepareTally;
@@ -170,6 +173,8 @@ public final class Replica {
     private final StateSync stateSync;
     private final PrepareTally prepareTally;
     private final PrepareVoter prepareVoter;
+    private final EscrowVoter escrowVoter;
+    private final EscrowTally escrowTally;
     private final CommitVoter commitVoter;
     private final CheckpointTally checkpointTally;
     private final CheckpointVoter checkpointVoter;
@@ -259,9 +264,12 @@ public final class Replica {
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
         prepareVoter = new PrepareVoter(
                 context, block -> chunkStates.get(block).isCollecting(), tree, votes, head, convictions, prepareTally);
-        commitVoter = new CommitVoter(context, peers, tree, votes, convictions);
         checkpointTally = new CheckpointTally(context, peers, tree, head, headers, status::probe);
-        checkpointVoter = new CheckpointVoter(context, tree, head, checkpointTally);
+        escrowVoter = new EscrowVoter(context, tree, votes, head);
+        escrowTally = new EscrowTally(context, tree, votes, head, checkpointTally);
+        commitVoter = new CommitVoter(context, peers, tree, votes, convictions, escrowVoter, escrowTally);
+        checkpointVoter = new CheckpointVoter(
+                context, tree, head, checkpointTally, escrowTally, () -> progress.getPeers(PeerState.CURRENT));
         terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
         recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status);
         lottery = new CandidateLottery(context, votes, head, convictions, timeouts);
@@ -422,8 +430,12 @@ public final class Replica {
                 prepareTally.onVote(sender, vote, true);
             }
             case EarlyPrepare vote -> prepareTally.onVote(sender, new Prepare(vote.block(), vote.signature()), false);
-            case Commit vote -> commitVoter.onCommit(sender, vote);
-            case CheckpointVote vote -> checkpointTally.onVote(sender, vote);
+            case EscrowPads pads -> escrowVoter.onPads(sender, pads);
+            case CommitVote vote -> commitVoter.onCommit(sender, vote);
+            case CheckpointVote vote -> {
+                checkpointVoter.onPeerVote(sender, vote.checkpoint().height());
+                checkpointTally.onVote(sender, vote);
+            }
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
             case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
             case LockRequest request -> freshness.onRequest(sender, request);
@@ -445,6 +457,7 @@ public final class Replica {
     public void onPeerConnected(int member) {
         recovery.onPeerConnected(member);
         stateSync.onPeerConnected(member);
+        escrowVoter.onPeerConnected(member);
         retransmitter.resend(MemberSet.of(member));
     }
 
@@ -627,7 +640,9 @@ public final class Replica {
         dissemination.advance();
         validator.advance();
         prepareVoter.advance();
+        escrowVoter.advance();
         commitVoter.advance();
+        escrowTally.advance();
         checkpointVoter.advance();
         committer.advance();
         recovery.advance();
@@ -692,6 +707,8 @@ public final class Replica {
 
         prepareVoter.onTermChange(change.previousTerm());
         prepareTally.onTermChange();
+        escrowVoter.onTermChange();
+        escrowTally.onTermChange();
         commitVoter.onTermChange();
         lottery.onTermChange();
         elector.onTermChange();
@@ -720,6 +737,7 @@ public final class Replica {
         relayBudget.onCheckpoint(blocks);
         prepareTally.onCheckpoint();
         checkpointTally.onCheckpoint();
+        escrowTally.onCheckpoint();
         records.onCheckpoint();
         convictions.onCheckpoint(blocks);
         equivocations.onCheckpoint(blocks);

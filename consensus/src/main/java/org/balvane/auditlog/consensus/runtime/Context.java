@@ -13,6 +13,7 @@ import org.balvane.auditlog.consensus.ReplicaListener;
 import org.balvane.auditlog.consensus.ReplicaStore;
 import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Limits;
@@ -80,6 +81,11 @@ public final class Context {
 
     public long getWallClockMillis() {
         return host.getWallClockMillis();
+    }
+
+    /** Unlike {@link #random}, which follows from the public boot id, this is unpredictable. */
+    public Bytes generateSecret() {
+        return host.generateSecret();
     }
 
     public boolean permitsResignation() {

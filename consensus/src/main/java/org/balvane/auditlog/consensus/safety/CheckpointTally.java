@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.safety;
 
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -7,6 +8,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** Assembles certified checkpoints from checkpoint votes. */
@@ -60,6 +62,20 @@ public final class CheckpointTally {
         if (subject != null) {
             count(checkpoint, subject);
         }
+    }
+
+    /** Counts signatures that this node has decrypted. Returns whether {@code checkpoint} or a higher one is certified. */
+    boolean addSignatures(Checkpoint checkpoint, Map<Integer, Signature> signaturesBySigner) {
+        SignatureTally<Checkpoint>.Votes subject = null;
+        for (Map.Entry<Integer, Signature> entry : signaturesBySigner.entrySet()) {
+            SignatureTally<Checkpoint>.Votes added =
+                    tally.add(entry.getKey(), checkpoint.height(), checkpoint, entry.getValue());
+            subject = added != null ? added : subject;
+        }
+        if (subject != null && checkpoint.height() > certifiedHeight) {
+            count(checkpoint, subject);
+        }
+        return checkpoint.height() <= certifiedHeight;
     }
 
     /** Records the voter's progress. Returns whether {@code checkpoint} may still need its vote. */

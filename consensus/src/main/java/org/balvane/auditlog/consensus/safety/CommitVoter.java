@@ -1,13 +1,16 @@
 package org.balvane.auditlog.consensus.safety;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
+import org.balvane.auditlog.consensus.message.EscrowCommit;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** Locks on prepare certificates, casts commit votes once the lock is synced, and counts everyone's. */
@@ -17,21 +20,32 @@ public final class CommitVoter {
     private final BlockTree tree;
     private final VoteJournal votes;
     private final Convictions convictions;
+    private final EscrowVoter escrowVoter;
+    private final EscrowTally escrowTally;
 
     /** Each voter's newest vote that names a block whose header has not arrived. */
     private final Map<Integer, BlockId> unmatchedVotes = new TreeMap<>();
 
-    private @Nullable Commit newestVote;
+    private @Nullable CommitVote newestVote;
 
-    public CommitVoter(Context context, PeerClaims peers, BlockTree tree, VoteJournal votes, Convictions convictions) {
+    public CommitVoter(
+            Context context,
+            PeerClaims peers,
+            BlockTree tree,
+            VoteJournal votes,
+            Convictions convictions,
+            EscrowVoter escrowVoter,
+            EscrowTally escrowTally) {
         this.context = context;
         this.peers = peers;
         this.tree = tree;
         this.votes = votes;
         this.convictions = convictions;
+        this.escrowVoter = escrowVoter;
+        this.escrowTally = escrowTally;
     }
 
-    public @Nullable Commit getNewestVote() {
+    public @Nullable CommitVote getNewestVote() {
         return newestVote;
     }
 
@@ -45,11 +59,14 @@ public final class CommitVoter {
         newestVote = null;
     }
 
-    public void onCommit(int voter, Commit vote) {
+    public void onCommit(int voter, CommitVote vote) {
         BlockId id = vote.block();
         peers.recordCommit(voter, id);
         if (votes.isCurrent(id.epoch(), id.term()) && !tryCount(voter, id)) {
             unmatchedVotes.put(voter, id);
+        }
+        if (vote instanceof EscrowCommit escrowVote) {
+            escrowTally.onVote(voter, escrowVote);
         }
     }
 
@@ -71,10 +88,27 @@ public final class CommitVoter {
             return;
         }
         PendingBlock block = tree.find(BlockKey.of(lock.block()));
+        LedgerState root = tree.getRoot();
         if (block != null && block.durable && isVotable(block.getHeader())) {
-            newestVote = new Commit(lock.block());
-            context.broadcast(newestVote);
-            tryCount(context.self, lock.block());
+            castVote(escrowVoter.createVote(
+                    Objects.requireNonNull(block.state), () -> block.signCheckpoint(context.getSigner())));
+        } else if (lock.block().equals(root.getId())
+                && root.getHeader().height() == escrowTally.getDecryptedHeight()
+                && isVotable(root.getHeader())) {
+            // The others' votes have overtaken the lock's sync. A peer that lost one of them needs this one.
+            castVote(escrowVoter.createVote(
+                    root,
+                    () -> context.getSigner()
+                            .sign(root.getHeader().toCheckpoint().getSignedMessage())));
+        }
+    }
+
+    private void castVote(CommitVote vote) {
+        newestVote = vote;
+        context.broadcast(vote);
+        tryCount(context.self, vote.block());
+        if (vote instanceof EscrowCommit escrowVote) {
+            escrowTally.onVote(context.self, escrowVote);
         }
     }
 

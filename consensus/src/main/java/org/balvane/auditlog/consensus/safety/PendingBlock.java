@@ -10,6 +10,7 @@ import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,9 @@ public final class PendingBlock {
     /** This node's signature, once it has cast a prepare vote of either kind. */
     @Nullable
     Signature prepareSignature;
+
+    /** This node's signature on the checkpoint. It leaves the node only encrypted until the block is committed. */
+    private @Nullable Signature ownCheckpointSignature;
 
     @Nullable
     PrepareCertificate prepareCertificate;
@@ -202,6 +206,14 @@ public final class PendingBlock {
     /** Returns whether it is worth pulling from peers during {@code currentTerm}, whatever its own term. */
     public boolean isRequired(long currentTerm) {
         return endorsed || requiredTerm == currentTerm;
+    }
+
+    /** Requires the header. */
+    Signature signCheckpoint(Signer signer) {
+        if (ownCheckpointSignature == null) {
+            ownCheckpointSignature = signer.sign(getHeader().toCheckpoint().getSignedMessage());
+        }
+        return ownCheckpointSignature;
     }
 
     /** Returns whether {@code ancestor} is this block or one of its pending ancestors. */

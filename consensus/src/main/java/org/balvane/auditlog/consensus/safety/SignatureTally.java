@@ -35,7 +35,7 @@ final class SignatureTally<K> {
             return voters;
         }
 
-        /** Returns the valid signatures, or null if there are fewer than {@code minCount}. Rejects the sender of an invalid one. */
+        /** Returns {@code minCount} valid signatures, or null if there are fewer. Rejects the sender of an invalid one. */
         @Nullable
         MemberSignatures tryProve(int minCount) {
             if (voters.size() >= minCount && !unverifiedVoters.isEmpty()) {
@@ -48,7 +48,9 @@ final class SignatureTally<K> {
                     context.reject(voter, "invalid signature on a vote for " + subject);
                 }
             }
-            return voters.size() >= minCount ? collectSignatures(voters) : null;
+            return voters.size() >= minCount
+                    ? collectSignatures(voters.filter(voter -> voters.getRank(voter) < minCount))
+                    : null;
         }
 
         private MemberSignatures collectSignatures(MemberSet signers) {

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.ReplicaHost;
+import org.balvane.auditlog.format.Bytes;
 
 /** Forwards everything but {@link #send} to another host. */
 public abstract class ForwardingHost implements ReplicaHost {
@@ -21,6 +22,11 @@ public abstract class ForwardingHost implements ReplicaHost {
     @Override
     public long getWallClockMillis() {
         return host.getWallClockMillis();
+    }
+
+    @Override
+    public Bytes generateSecret() {
+        return host.generateSecret();
     }
 
     @Override

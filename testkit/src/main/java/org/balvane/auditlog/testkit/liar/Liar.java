@@ -7,7 +7,7 @@ import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
@@ -82,7 +82,7 @@ final class Liar {
     static boolean isVote(Message message) {
         return message instanceof Prepare
                 || message instanceof EarlyPrepare
-                || message instanceof Commit
+                || message instanceof CommitVote
                 || message instanceof CheckpointVote;
     }
 

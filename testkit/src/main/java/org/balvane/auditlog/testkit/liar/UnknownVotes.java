@@ -1,6 +1,6 @@
 package org.balvane.auditlog.testkit.liar;
 
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.MemberSet;
@@ -15,7 +15,8 @@ final class UnknownVotes implements Behavior {
 
     @Override
     public void send(MemberSet recipients, Message message, Outlet outlet) {
-        if (message instanceof Commit(BlockId block)) {
+        if (message instanceof CommitVote vote) {
+            BlockId block = vote.block();
             outlet.send(
                     recipients,
                     liar.signPrepare(new BlockId(block.epoch(), block.term(), block.height(), liar.drawHash())));

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
@@ -55,7 +55,7 @@ final class FaultInjector {
     private static final List<Class<?>> VOTING_TYPES = List.of(
             Prepare.class,
             EarlyPrepare.class,
-            Commit.class,
+            CommitVote.class,
             CheckpointVote.class,
             Ballot.class,
             Proposal.class,

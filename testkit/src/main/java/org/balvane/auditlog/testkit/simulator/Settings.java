@@ -41,6 +41,9 @@ public final class Settings {
     /** Whether the ring selects every candidate, so that liars in a row all lead, as after the least likely lotteries. */
     public boolean dropsLotteryTickets;
 
+    /** Whether no commit vote can carry a signature, so that every checkpoint takes plain checkpoint votes. */
+    public boolean dropsEscrowPads;
+
     public int maxReconnectMillis = 50;
     public int maxComputeMillis = 1;
     public int maxSyncMillis = 3;

@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.simulator;
 
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.message.Delivery;
+import org.balvane.auditlog.consensus.message.EscrowPads;
 import org.balvane.auditlog.consensus.message.LotteryTicket;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Bytes;
@@ -167,6 +168,7 @@ public final class SimulatedNetwork {
         return !cutLinks[from][to]
                 && connectMillis[from][to] <= loop.getTimeMillis()
                 && !(settings.dropsLotteryTickets && message instanceof LotteryTicket)
+                && !(settings.dropsEscrowPads && message instanceof EscrowPads)
                 && (filter == null || filter.accepts(from, to, message));
     }
 

@@ -19,9 +19,11 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.relay.SiblingMessage;
@@ -56,6 +58,7 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
     private final Deque<Runnable> deferredActions = new ArrayDeque<>();
     private long wallClockOffsetMillis;
     private int pendingCallbackCount;
+    private long secretCount;
     private boolean running = true;
     private boolean paused;
 
@@ -230,6 +233,11 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
     public void send(MemberSet recipients, Message message) {
         shard.notifyCheckers(checker -> checker.onSend(this, message));
         shard.getNetwork().send(this, recipients, message);
+    }
+
+    @Override
+    public Bytes generateSecret() {
+        return new Hash(bootId, secretCount++, 0, 0).toBytes();
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Message;
@@ -73,7 +73,7 @@ final class BlockTracer {
             case ChunkReply reply -> addChunk(reply.height(), reply.index());
             case Prepare vote -> addContributor(vote.block().height(), Stage.PREPARE_QUORUM, sender, quorum);
             case EarlyPrepare vote -> addContributor(vote.block().height(), Stage.PREPARE_QUORUM, sender, quorum);
-            case Commit vote -> {
+            case CommitVote vote -> {
                 // A commit vote also counts for the block's ancestors.
                 for (long height :
                         blocksByHeight.headMap(vote.block().height(), true).keySet()) {

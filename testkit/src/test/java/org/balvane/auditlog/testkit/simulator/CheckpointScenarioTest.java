@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Hash;
@@ -51,8 +51,8 @@ class CheckpointScenarioTest {
         scenario.network.setFilter((sender, recipient, message) -> {
             if (sender == signer && message instanceof CheckpointVote vote) {
                 signed.add(vote.checkpoint().headerHash());
-            } else if (sender == signer && message instanceof Commit(BlockId block)) {
-                locked.add(block);
+            } else if (sender == signer && message instanceof CommitVote vote) {
+                locked.add(vote.block());
             }
             return recipient == signer || !(message instanceof Prepare);
         });

@@ -107,7 +107,7 @@ class PullScenarioTest {
         settings.network = NetworkProfile.WAN;
         settings.bundleIntervalMillis = 60;
         settings.retainedBlockCount = 8;
-        Scenario scenario = new Scenario(settings);
+        Scenario scenario = Scenario.startWithoutEscrow(settings);
         MemberSet stuck = scenario.getFollowers(5);
         // They commit a few blocks above their root, but get no checkpoint for them.
         scenario.network.setFilter((_, recipient, message) -> switch (message) {

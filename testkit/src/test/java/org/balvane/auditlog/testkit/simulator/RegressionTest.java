@@ -288,7 +288,7 @@ class RegressionTest {
             Settings settings = new Settings(seed, 4);
             settings.bundleIntervalMillis = 20;
             settings.liars = Scenario.findCandidates(settings, 1, 1);
-            Scenario scenario = new Scenario(settings);
+            Scenario scenario = Scenario.startWithoutEscrow(settings);
             long forkHeight = scenario.shard.getNewestHeader().height() + 4;
             // Both forks grow undetected, and no checkpoint passes their first blocks.
             SimulatedNetwork.MessageFilter stopsCheckpoints =
@@ -430,7 +430,7 @@ class RegressionTest {
     void refusalsOfAPrunedBlockStillCountAfterTheRootMoves(int uncertifiedBlockCount) {
         Settings settings = Scenario.createSettings(7);
         settings.retainedBlockCount = 8;
-        Scenario scenario = new Scenario(settings);
+        Scenario scenario = Scenario.startWithoutEscrow(settings);
         int follower = scenario.getFollower();
         SimulatedNode node = scenario.shard.getNode(follower);
         long parentHeight = scenario.shard.getNewestHeader().height() + 5;

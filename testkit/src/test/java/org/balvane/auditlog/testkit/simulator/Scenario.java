@@ -9,10 +9,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.Tuning;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
@@ -68,6 +67,12 @@ final class Scenario {
         return settings;
     }
 
+    /** Starts a cluster whose commit votes carry no signatures, so that a filter of checkpoint votes keeps a committed block uncertified. */
+    static Scenario startWithoutEscrow(Settings settings) {
+        settings.dropsEscrowPads = true;
+        return new Scenario(settings);
+    }
+
     static Scenario start(int memberCount) {
         return new Scenario(createSettings(memberCount));
     }
@@ -92,7 +97,7 @@ final class Scenario {
 
     /** Returns whether {@code message} is a vote that helps to commit a block of {@code term}. */
     static boolean isCommitVote(Message message, long term) {
-        return message instanceof Commit(BlockId block) && block.term() == term;
+        return message instanceof CommitVote vote && vote.block().term() == term;
     }
 
     long getTimeMillis() {

@@ -12,7 +12,7 @@ class SignedBlockScenarioTest {
     void snapshotKeepsABlockThatWasCommittedWithoutItsSignersKnowledge() {
         Settings settings = Scenario.createSettings(4);
         settings.retainedBlockCount = 8;
-        Scenario scenario = new Scenario(settings);
+        Scenario scenario = Scenario.startWithoutEscrow(settings);
         int[] followers = scenario.getFollowers(2).toArray();
         int signer = followers[0];
         scenario.shard.crash(followers[1]);

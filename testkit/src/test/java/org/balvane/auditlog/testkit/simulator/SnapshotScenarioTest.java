@@ -118,7 +118,7 @@ class SnapshotScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void snapshotOfAStoredBlockCommitsThatBlock(boolean hasStoredDescendants) {
-        Scenario scenario = Scenario.start(4);
+        Scenario scenario = Scenario.startWithoutEscrow(Scenario.createSettings(4));
         SimulatedNode node = scenario.shard.getNode(scenario.getFollower());
         AtomicBoolean isSnapshotSent = new AtomicBoolean();
         AtomicBoolean isShardStalled = new AtomicBoolean();

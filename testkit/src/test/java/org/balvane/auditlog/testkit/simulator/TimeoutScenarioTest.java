@@ -75,7 +75,7 @@ class TimeoutScenarioTest {
 
     @Test
     void lateCheckpointOfAnEarlierTermDoesNotExpireARunningTimeout() {
-        Scenario scenario = Scenario.start(4);
+        Scenario scenario = Scenario.startWithoutEscrow(Scenario.createSettings(4));
         int informed = scenario.shard.getLeader();
         int observer = scenario.getFollower();
         // Only one node learns of the checkpoints of term 2, and no later block is checkpointed.

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VotingTrapTest {
     @Test
     void blockCommittedByOneNodeSurvivesTheLeaderChange() {
-        Scenario scenario = Scenario.start(4);
+        Scenario scenario = Scenario.startWithoutEscrow(Scenario.createSettings(4));
         int leader = scenario.shard.getLeader();
         long height = scenario.shard.getNewestHeader().height();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
@@ -57,7 +57,8 @@ class VotingTrapTest {
         BlockId[] locks = new BlockId[4];
         scenario.network.setProfile(new NetworkProfile(false, 300, 0, true, 0.2, 0, 0));
         scenario.network.setFilter((sender, recipient, message) -> {
-            if (message instanceof Commit(BlockId block)) {
+            if (message instanceof CommitVote vote) {
+                BlockId block = vote.block();
                 assertThat(locks[sender] == null || !locks[sender].isAfter(block))
                         .isTrue();
                 locks[sender] = block;
@@ -71,7 +72,7 @@ class VotingTrapTest {
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {Proposal.class, Prepare.class, Commit.class, CheckpointVote.class, Forward.class})
+    @ValueSource(classes = {Proposal.class, Prepare.class, CommitVote.class, CheckpointVote.class, Forward.class})
     void briefLossOfOneMessageTypeDoesNotEndTheTermOfABareQuorum(Class<?> type) {
         Scenario scenario = Scenario.start(4);
         scenario.shard.crash(scenario.getFollower());

@@ -34,6 +34,7 @@ public abstract class Checker {
                 new QuorumReceiptChecker(shard),
                 new DurabilityChecker(shard),
                 new PrivateReceiptChecker(shard),
+                new EscrowChecker(shard),
                 new AgreementChecker(shard),
                 new HashChainChecker(shard),
                 new FreshReadChecker(shard),

@@ -6,11 +6,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
+import org.balvane.auditlog.consensus.message.EscrowCommit;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.simulator.Property;
@@ -20,11 +23,11 @@ import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 
 /**
  * P2 and P5 for every receipt that liars could issue. They can keep each signature that an honest node ever sent, even
- * in a lost message, and add their own. No honest node need ever see that certified checkpoint.
+ * in a lost message, and add their own. An escrowed signature counts as sent. No honest node need ever see that certified checkpoint.
  */
 final class PrivateReceiptChecker extends Checker {
-    private final Map<Checkpoint, MemberSet> signersByCheckpoint = new HashMap<>();
-    private final Map<Long, Checkpoint> checkpointsByHeight = new HashMap<>();
+    private final Map<BlockKey, MemberSet> signersByBlock = new HashMap<>();
+    private final Map<Long, Hash> hashesByHeight = new HashMap<>();
 
     /** The greatest height that liars could certify at each time. */
     private final NavigableMap<Long, Long> heightsByMillis = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
@@ -36,13 +39,16 @@ final class PrivateReceiptChecker extends Checker {
     @Override
     public void onSend(SimulatedNode node, Message message) {
         if (node.isHonest() && message instanceof CheckpointVote vote) {
-            addSigner(vote.checkpoint(), node.getMember());
+            Checkpoint checkpoint = vote.checkpoint();
+            addSigner(checkpoint.epoch(), new BlockKey(checkpoint.height(), checkpoint.headerHash()), node.getMember());
+        } else if (node.isHonest() && message instanceof EscrowCommit vote) {
+            addSigner(vote.block().epoch(), BlockKey.of(vote.block()), node.getMember());
         }
     }
 
     @Override
     public void onCheckpoint(SimulatedNode node, List<Block> blocks, CertifiedHeader certified, LedgerState state) {
-        blocks.forEach(block -> checkUnique(block.header().toCheckpoint()));
+        blocks.forEach(block -> checkUnique(BlockKey.of(block.header().computeId())));
     }
 
     @Override
@@ -55,25 +61,25 @@ final class PrivateReceiptChecker extends Checker {
                         + certifiableHeight + " when the read began at " + startMillis + " ms");
     }
 
-    private void addSigner(Checkpoint checkpoint, int member) {
-        MemberSet voters = shard.getVoters(checkpoint.epoch());
-        require(voters.contains(member), () -> "member " + member + " is no voter, and signs " + checkpoint);
-        MemberSet signers = signersByCheckpoint
-                .getOrDefault(checkpoint, settings.liars.intersect(voters))
+    private void addSigner(int epoch, BlockKey block, int member) {
+        MemberSet voters = shard.getVoters(epoch);
+        require(voters.contains(member), () -> "member " + member + " is no voter, and signs " + block);
+        MemberSet signers = signersByBlock
+                .getOrDefault(block, settings.liars.intersect(voters))
                 .with(member);
-        signersByCheckpoint.put(checkpoint, signers);
+        signersByBlock.put(block, signers);
         if (signers.size() == Settings.computeQuorum(voters)) {
-            checkUnique(checkpoint);
-            if (checkpoint.height() > heightsByMillis.lastEntry().getValue()) {
-                heightsByMillis.put(shard.getTimeMillis(), checkpoint.height());
+            checkUnique(block);
+            if (block.height() > heightsByMillis.lastEntry().getValue()) {
+                heightsByMillis.put(shard.getTimeMillis(), block.height());
             }
         }
     }
 
-    private void checkUnique(Checkpoint checkpoint) {
-        Checkpoint first = checkpointsByHeight.putIfAbsent(checkpoint.height(), checkpoint);
+    private void checkUnique(BlockKey block) {
+        Hash first = hashesByHeight.putIfAbsent(block.height(), block.hash());
         require(
-                first == null || first.equals(checkpoint),
-                () -> "the signatures that were sent, with the liars', certify both " + first + " and " + checkpoint);
+                first == null || first.equals(block.hash()),
+                () -> "the signatures that were sent, with the liars', certify both " + first + " and " + block);
     }
 }

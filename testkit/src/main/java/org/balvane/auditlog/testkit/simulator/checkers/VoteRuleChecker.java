@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.Message;
@@ -67,7 +67,8 @@ final class VoteRuleChecker extends Checker {
         switch (message) {
             case Prepare(BlockId block, Signature _) -> checkPrepare(node, votes, block);
             case EarlyPrepare(BlockId block, Signature _) -> checkPrepare(node, votes, block);
-            case Commit(BlockId block) -> {
+            case CommitVote vote -> {
+                BlockId block = vote.block();
                 checkTerm(node, votes, block);
                 if (votes.highestCommit == null || block.isAfter(votes.highestCommit)) {
                     votes.highestCommit = block;

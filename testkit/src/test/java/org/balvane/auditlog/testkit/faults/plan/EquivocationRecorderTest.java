@@ -45,6 +45,11 @@ final class EquivocationRecorderTest {
         }
 
         @Override
+        public Bytes generateSecret() {
+            return Bytes.wrap(new byte[32]);
+        }
+
+        @Override
         public long getWallClockMillis() {
             return TIME_MILLIS;
         }
