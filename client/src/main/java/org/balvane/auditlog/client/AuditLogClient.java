@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.lookup.LocalIndex;
 import org.balvane.auditlog.client.lookup.Lookup;
@@ -40,6 +41,7 @@ import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.api.CeremonyFile;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.ReleaseStatus;
 import org.balvane.auditlog.transport.api.Request;
@@ -407,6 +409,19 @@ public final class AuditLogClient implements AutoCloseable {
     public void setUpgradeConsent(int shard, UpgradeConsent consent)
             throws IOException, VerificationException, InterruptedException {
         call(shard, config.getHomeMember(), new Request.SetUpgradeConsent(consent));
+    }
+
+    /** Stores {@code file} on the home member's node. It needs that member's operator credential. */
+    public void publishCeremonyFile(int shard, CeremonyFile file)
+            throws IOException, VerificationException, InterruptedException {
+        call(shard, config.getHomeMember(), new Request.PutCeremonyFile(file));
+    }
+
+    /** Makes one attempt to fetch the unverified file that {@code member} has published on its node. */
+    public CompletableFuture<CeremonyFile> fetchCeremonyFile(int shard, int member, CeremonyFile.Step step) {
+        return getShard(shard)
+                .callOnce(member, new Request.GetCeremonyFile(step), CeremonyFile.class)
+                .orTimeout(options.timeout().toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Offers the next configuration to one node of {@code shard}. It is active once a checkpoint has its epoch. */

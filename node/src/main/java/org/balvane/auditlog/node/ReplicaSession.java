@@ -132,6 +132,7 @@ final class ReplicaSession implements AutoCloseable {
                         context.threads().getCodedReadExecutor(),
                         context.endpoint()::getConfigurations,
                         consentFile,
+                        context.files().getDataDirectory(),
                         context.metrics()::recordRefusal));
         custody = new CustodyService(
                 store,

@@ -5,11 +5,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.audit.ConfigurationChanges;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.client.ClientMixin;
+import org.balvane.auditlog.cli.client.StatusCommand;
 import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
@@ -17,6 +19,7 @@ import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
@@ -26,6 +29,7 @@ import org.balvane.auditlog.format.SuccessorVotes.Phase;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.LedgerRule;
+import org.balvane.auditlog.transport.api.CeremonyFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -101,6 +105,59 @@ public final class ConfigurationCommand {
         printChanges(chain, successor);
         ProposalFile.prepareOutput(output);
         ProposalFile.write(output, new SignedConfiguration(successor, MemberSignatures.EMPTY));
+    }
+
+    @Command(
+            name = "publish",
+            description =
+                    "Stores a proposal, or a vote on one, on this member's nodes. It needs the member's operator.toml.")
+    void publishFile(@Mixin ClientMixin clientOptions, @Parameters(paramLabel = "FILE") Path file)
+            throws IOException, VerificationException, InterruptedException {
+        int member = clientOptions.readOperatorMember();
+        CeremonyFile content = CeremonyExchange.readFile(file);
+        try (AuditLogClient client = clientOptions.openClient()) {
+            List<String> problems = new CeremonyExchange(client, client.getConfigurations()).publishFile(content);
+            if (!problems.isEmpty()) {
+                throw new CommandException(
+                        ExitCode.UNAVAILABLE,
+                        (client.getShardCount() - problems.size()) + " of " + client.getShardCount()
+                                + " nodes stored the file; repeat it for the others: " + problems.getFirst());
+            }
+        }
+        printLine("published the " + content.step() + " file of member " + member);
+    }
+
+    @Command(
+            name = "collect",
+            description =
+                    "Fetches what the members have published about the next epoch, into one subdirectory per step.")
+    void collectFiles(
+            @Mixin GenesisOption genesis,
+            @Mixin ClientMixin clientOptions,
+            @Option(names = "--output-directory", required = true, paramLabel = "D") Path directory)
+            throws IOException {
+        ConfigurationChain chain = genesis.readChain();
+        int fileCount = 0;
+        try (AuditLogClient client = clientOptions.openClient(StatusCommand.CLIENT_OPTIONS)) {
+            checkSameCluster(chain, client);
+            for (CeremonyFile.Step step : CeremonyFile.Step.values()) {
+                Map<String, Hash> hashesByName =
+                        new CeremonyExchange(client, chain).collectFiles(step, directory.resolve(step.toString()));
+                hashesByName.values().stream()
+                        .distinct()
+                        .forEach(hash -> printLine(step + " by "
+                                + hashesByName.keySet().stream()
+                                        .filter(name -> hash.equals(hashesByName.get(name)))
+                                        .toList()
+                                + ": hash " + hash));
+                fileCount += hashesByName.size();
+            }
+        }
+        if (fileCount == 0) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE, "no node that answered has a file about epoch " + (chain.getEpoch() + 1));
+        }
+        printLine("a quorum is " + chain.getNewest().getQuorum() + " members");
     }
 
     @Command(name = "show", description = "Prints the changes and the hash of a proposal.")

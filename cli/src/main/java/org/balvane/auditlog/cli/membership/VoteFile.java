@@ -50,6 +50,10 @@ record VoteFile(int version, String phase, int round, SignedConfigurationJson pr
         return new SuccessorVotes(phase, content.round, signed.configuration(), signed.signatures());
     }
 
+    boolean isEndorsement() {
+        return phase.equals(formatPhase(Phase.ENDORSEMENT));
+    }
+
     private static String formatPhase(Phase phase) {
         return phase.name().toLowerCase(Locale.ROOT);
     }

@@ -35,6 +35,7 @@ import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.api.CeremonyFile;
 import org.balvane.auditlog.transport.api.Envelope;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.IndexRequest;
@@ -56,6 +57,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final FreshnessGate gate;
     private final RevocationService revocations;
     private final UpgradeService upgrades;
+    private final CeremonyService ceremonies;
     private final PageServer pages;
     private final WorkQueue proofs;
     private final LookupIndex lookupIndex;
@@ -71,6 +73,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
         this.host = host;
         this.revocations = new RevocationService(context);
         this.upgrades = new UpgradeService(replica, host);
+        this.ceremonies = new CeremonyService(host);
         this.gate = new FreshnessGate(context);
         this.pages = new PageServer(
                 history,
@@ -297,6 +300,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.SetUpgradeConsent(UpgradeConsent consent) -> upgrades.setConsent(session, requestId, consent);
             case Request.SubmitCertificateRevocation(CertificateRevocation revocation) ->
                 revocations.submitRevocation(session, requestId, revocation);
+            case Request.PutCeremonyFile(CeremonyFile file) -> ceremonies.putFile(session, requestId, file);
+            case Request.GetCeremonyFile(CeremonyFile.Step step) -> ceremonies.getFile(session, requestId, step);
             case Request.HandOver _ -> handOver(session, requestId);
             case Request.SubmitConfiguration(Bytes encoded) -> records.submitConfiguration(session, requestId, encoded);
             case Request.SubmitEvidence(Evidence evidence) -> records.submitEvidence(session, requestId, evidence);

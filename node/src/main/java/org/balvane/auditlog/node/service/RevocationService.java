@@ -61,7 +61,11 @@ final class RevocationService {
             return;
         }
         String reason = findDenialReason(session);
-        if (reason == null && !(request instanceof Request.Append)) {
+        // The ceremony of a disaster recovery runs on lost disks.
+        if (reason == null
+                && !(request instanceof Request.Append
+                        || request instanceof Request.PutCeremonyFile
+                        || request instanceof Request.GetCeremonyFile)) {
             reason = findReadDenialReason(session);
         }
         if (reason != null) {

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.node.service;
 
 import io.netty.channel.EventLoop;
+import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,6 +26,7 @@ public record ServiceHost(
         Executor codedReadExecutor,
         Supplier<ConfigurationChain> configurations,
         UpgradeConsentFile consentFile,
+        Path dataDirectory,
         Consumer<RefusalReason> onRefusal) {
     /** How many pages of coded history a node builds at a time. Each mostly waits for peers. */
     public static final int CODED_READ_COUNT = 8;

@@ -96,6 +96,7 @@ final class ClientServiceTest implements ConnectionHandler {
                         codedReadTasks::add,
                         () -> network.chain,
                         new UpgradeConsentFile(directory),
+                        directory,
                         _ -> {}));
         Identity.Node node = new Identity.Node(0, 0);
         Endpoint server = network.createEndpoint(network.authorities.getFirst().issueNode(0));

@@ -47,6 +47,7 @@ final class SessionLimitsTest implements ConnectionHandler {
                 Runnable::run,
                 () -> chain,
                 new UpgradeConsentFile(directory),
+                directory,
                 _ -> {});
         ResponseBudget budget = new ResponseBudget();
         Acceptor acceptor = connection -> {

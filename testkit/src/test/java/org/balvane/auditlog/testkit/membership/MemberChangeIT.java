@@ -14,6 +14,7 @@ import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +127,83 @@ class MemberChangeIT {
 
             assertThat(appendEntry(client)).isZero();
         }
+    }
+
+    /** No member reads another's directory, and the node of member 1 restarts in between. */
+    @Test
+    void ceremonyPassesItsFilesThroughTheNodes() throws Exception {
+        runClusterCommand("up", "--members=4");
+        Path genesis = getCluster().getGenesisFile();
+        Path file = directory.resolve("outgoing.json");
+        Path inbox = directory.resolve("inbox");
+        Object[] collect = {
+            "configuration",
+            "collect",
+            "--genesis",
+            genesis,
+            "--client",
+            getCluster().getMember(3).getClientFile(),
+            "--output-directory",
+            inbox
+        };
+        String changes =
+                runSuccessfully("configuration", "propose", "--genesis", genesis, "--revoke=3:7", "--output", file);
+        String hash = changes.substring(changes.lastIndexOf(' ')).strip();
+        Auditlog.run(
+                        "configuration",
+                        "publish",
+                        "--client",
+                        getCluster().getMember(1).getClientFile(),
+                        file)
+                .expectExitCode(2);
+        runSuccessfully(
+                "configuration",
+                "publish",
+                "--client",
+                getCluster().getMember(1).getOperatorFile(),
+                file);
+        runClusterCommand("kill", "--member=1");
+        runClusterCommand("start", "--member=1");
+        assertThat(runSuccessfully(collect)).contains("proposed by [member-1]: hash " + hash);
+
+        List<Path> inputs = List.of(inbox.resolve("proposed/member-1.json"));
+        for (String step : List.of("endorse", "confirm", "sign")) {
+            for (int member = 0; member < 3; member++) {
+                MemberDirectory home = getCluster().getMember(member);
+                runSuccessfully(Stream.concat(
+                                Stream.of(
+                                        "configuration",
+                                        step,
+                                        "--genesis",
+                                        genesis,
+                                        "--directory",
+                                        home.path(),
+                                        "--hash",
+                                        hash,
+                                        "--output",
+                                        file),
+                                inputs.stream())
+                        .toArray());
+                runSuccessfully("configuration", "publish", "--client", home.getOperatorFile(), file);
+            }
+            runSuccessfully(collect);
+            try (Stream<Path> files = Files.list(inbox.resolve(step.replaceFirst("e?$", "ed")))) {
+                inputs = files.toList();
+            }
+        }
+
+        assertThat(runSuccessfully(Stream.concat(
+                                Stream.of(
+                                        "configuration",
+                                        "submit",
+                                        "--genesis",
+                                        genesis,
+                                        "--client",
+                                        getCluster().getMember(0).getClientFile()),
+                                inputs.stream())
+                        .toArray()))
+                .contains("epoch 1 is active");
+        assertThat(Auditlog.run(collect).expectExitCode(3).errors()).contains("about epoch 2");
     }
 
     private ClusterDirectory getCluster() {

@@ -69,6 +69,11 @@ public sealed interface Request extends Encodable {
                     45,
                     QueryIndex.class,
                     decoder -> new QueryIndex(IndexRequest.CODEC.decode(decoder.readRaw(decoder.getRemainingLength()))))
+            .register(40, PutCeremonyFile.class, decoder -> new PutCeremonyFile(CeremonyFile.readFrom(decoder)))
+            .register(
+                    41,
+                    GetCeremonyFile.class,
+                    decoder -> new GetCeremonyFile(decoder.readEnum(CeremonyFile.Step.class)))
             .register(25, GetCustodyStatus.class, decoder -> new GetCustodyStatus())
             .register(63, GetVoteDelays.class, decoder -> new GetVoteDelays());
 
@@ -276,6 +281,22 @@ public sealed interface Request extends Encodable {
     record GetVoteDelays() implements Request {
         @Override
         public void writeTo(Encoder encoder) {}
+    }
+
+    /** Replaces the file of the node's own member, whose operator must send it. */
+    record PutCeremonyFile(CeremonyFile file) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(file);
+        }
+    }
+
+    /** Asks for the {@link CeremonyFile} of the node's own member. */
+    record GetCeremonyFile(CeremonyFile.Step step) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeU8(step.ordinal());
+        }
     }
 
     /** Asks for a {@link ReleaseStatus}. */

@@ -38,6 +38,7 @@ public sealed interface Response extends Encodable
                 Response.HistoryStatus,
                 ReleaseStatus,
                 CustodyStatus,
+                CeremonyFile,
                 VoteDelays,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
@@ -77,6 +78,7 @@ public sealed interface Response extends Encodable
             .register(45, IndexResponse.Runs.class, IndexResponse.Runs::readFrom)
             .register(46, IndexResponse.Digest.class, decoder -> new IndexResponse.Digest(decoder.readHash()))
             .register(47, IndexResponse.Proofs.class, IndexResponse.Proofs::readFrom)
+            .register(40, CeremonyFile.class, CeremonyFile::readFrom)
             .register(20, CustodyStatus.class, CustodyStatus::readFrom)
             .register(63, VoteDelays.class, VoteDelays::readFrom)
             .register(18, ReleaseStatus.class, ReleaseStatus::readFrom)
