@@ -6,7 +6,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Committee;
-import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.SignatureVerifier;
 import org.balvane.auditlog.format.VerificationException;
@@ -20,19 +21,17 @@ final class CheckpointCache {
     private final Map<Origin, Map<Key, CertifiedCheckpoint>> shards = new ConcurrentHashMap<>();
 
     /** The configuration is part of the key because the clients that share a cache each have their own chain. */
-    private record Key(Checkpoint checkpoint, Configuration configuration) {
-        @Override
-        public int hashCode() {
-            return checkpoint.headerHash().hashCode();
-        }
-    }
+    private record Key(Checkpoint checkpoint, Hash configurationHash) {}
 
     /** Returns the checkpoint with verified signatures, which on a cache hit may differ from those given. */
-    CertifiedCheckpoint verify(CertifiedCheckpoint certified, Committee committee) throws VerificationException {
+    CertifiedCheckpoint verify(CertifiedCheckpoint certified, ConfigurationChain chain, int shard)
+            throws VerificationException {
+        Committee committee = chain.findCommittee(
+                chain.getOrigin(shard), certified.checkpoint().epoch());
         committee.verifyScope(
                 certified.checkpoint().origin(), certified.checkpoint().epoch());
         Map<Key, CertifiedCheckpoint> verified = shards.computeIfAbsent(committee.origin(), _ -> new LinkedHashMap<>());
-        Key key = new Key(certified.checkpoint(), committee.configuration());
+        Key key = new Key(certified.checkpoint(), chain.getHash(committee.getEpoch()));
         // Clients receive a checkpoint at the same time, so one verifies it while the others wait.
         synchronized (verified) {
             CertifiedCheckpoint cached = verified.get(key);

@@ -48,11 +48,7 @@ final class VerifiedState {
 
     /** Verifies a checkpoint of any age, and returns it with the signatures that were verified. */
     CertifiedCheckpoint verify(CertifiedCheckpoint certified, int shard) throws VerificationException {
-        ConfigurationChain chain = configurations;
-        CertifiedCheckpoint verified = cache.verify(
-                certified,
-                chain.findCommittee(
-                        chain.getOrigin(shard), certified.checkpoint().epoch()));
+        CertifiedCheckpoint verified = cache.verify(certified, configurations, shard);
         newestCheckpoints.merge(shard, verified, (known, other) -> isAfter(other, known) ? other : known);
         return verified;
     }

@@ -160,6 +160,11 @@ public final class ConfigurationChain {
         return genesisHash;
     }
 
+    /** Returns the hash of the configuration of {@code epoch}, which must be in the chain. */
+    public Hash getHash(int epoch) {
+        return epoch < getEpoch() ? getConfiguration(epoch + 1).previousHash() : newestHash;
+    }
+
     public Hash getNewestHash() {
         return newestHash;
     }
@@ -214,9 +219,7 @@ public final class ConfigurationChain {
         Decoder decoder = new Decoder(deltas.encoded());
         try {
             for (int epoch = 0; epoch < deltas.count(); epoch++) {
-                Hash hash = epoch < chain.getEpoch()
-                        ? chain.getConfiguration(epoch + 1).previousHash()
-                        : chain.newestHash;
+                Hash hash = chain.getHash(epoch);
                 chain = chain.extendAll(
                         List.of(ConfigurationDelta.decode(decoder, chain.getConfiguration(epoch), hash)));
             }
