@@ -27,7 +27,8 @@ const (
 	tagClientRevocation      = 11
 	tagCertificateRevocation = 15
 	tagCustody               = 16
-	tagRangeIndex            = 17
+	tagRangeExpiry           = 17
+	tagCustodyClaim          = 26
 	tagReadiness             = 21
 )
 

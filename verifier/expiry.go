@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // expiry is a member's verified statement that it deleted the blocks up to header.
 type expiry struct {
@@ -22,7 +25,55 @@ func verifyExpiry(genesis configurationChain, path string) expiry {
 	return expiry{header: last.blockHeader, member: member, signers: newest}
 }
 
-func (e expiry) getMemberName() string { return e.signers.memberNames[e.member] }
+func (e expiry) getMemberName() string {
+	if e.signers == nil {
+		return "the retention policy"
+	}
+	return e.signers.memberNames[e.member]
+}
+
+// findCutoff returns the log time before which the policy of c lets blocks be deleted at timeMillis, and whether c has a policy.
+func (c *configuration) findCutoff(timeMillis int) (int, bool) {
+	retentionMillis, hasPolicy := c.findSetting(retentionSetting)
+	cutoffMillis := timeMillis - retentionMillis
+	if c.extension != nil {
+		for name, sinceMillis := range c.extension.settings {
+			if strings.HasPrefix(name, holdSettingPrefix) {
+				cutoffMillis, hasPolicy = min(cutoffMillis, int(sinceMillis)), true
+			}
+		}
+	}
+	return cutoffMillis, hasPolicy
+}
+
+// isAllowedInAnyBlock returns whether isAllowed holds for the configuration and the log time of a verified block.
+func isAllowedInAnyBlock(segments []segmentResult, isAllowed func(*configuration, int) bool) bool {
+	for _, result := range segments {
+		for _, header := range result.headers {
+			if isAllowed(result.chain.getConfiguration(header.epoch), header.timeMillis) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func hasRetentionEnded(last blockHeader, segments []segmentResult) bool {
+	return isAllowedInAnyBlock(segments, func(c *configuration, timeMillis int) bool {
+		_, hasRetention := c.findSetting(retentionSetting)
+		cutoffMillis, _ := c.findCutoff(timeMillis)
+		return hasRetention && last.timeMillis < cutoffMillis
+	})
+}
+
+// verifyPolicy verifies that the epoch of the record's signer had no policy, or that a policy allowed the deletion.
+func (e expiry) verifyPolicy(segments []segmentResult) {
+	_, hasPolicy := e.signers.findCutoff(0)
+	require(!hasPolicy || hasRetentionEnded(e.header, segments) || isAllowedInAnyBlock(segments, func(c *configuration, timeMillis int) bool {
+		cutoffMillis, _ := c.findCutoff(timeMillis)
+		return c.epoch == e.signers.epoch && e.header.timeMillis < cutoffMillis
+	}), "the retention policy of epoch %d does not allow the expiry up to height %d", e.signers.epoch, e.header.height)
+}
 
 // findExpiry returns the lowest record that reaches startHeight, preferring those whose admin key is
 // still its member's in newest. It returns nil if no record reaches that height.

@@ -64,6 +64,12 @@ func verifyLog(genesis configurationChain, directory string) (blockHeader, *expi
 			coveredHeight = result.headers[count-1].height
 		}
 	}
+	if expired != nil {
+		expired.verifyPolicy(segments)
+	} else if len(segments) > 0 && segments[0].startHeight > 0 && len(segments[0].headers) > 0 &&
+		hasRetentionEnded(segments[0].headers[0], segments) {
+		expired = &expiry{header: segments[0].headers[0]}
+	}
 	var base blockHeader
 	if expired != nil {
 		base = expired.header

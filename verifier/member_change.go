@@ -45,6 +45,7 @@ func (p pendingConfiguration) applyRecord(state *shardState, _ *blockHeader) {
 		"a configuration is pending already, or that of epoch %d changes no voter", p.successor.epoch)
 	state.chain.addSuccessor(p.successor)
 	state.pending = &pendingChange{p, state.reputation.window}
+	state.ranges.holders = memberSet{}
 }
 
 func (r readiness) applyRecord(state *shardState, _ *blockHeader) {
@@ -58,15 +59,16 @@ func (r readiness) applyRecord(state *shardState, _ *blockHeader) {
 func (s *shardState) activatePendingChange(next *configuration) {
 	require(s.pending != nil && s.pending.successor.hash == next.hash, "the configuration of epoch %d is not the pending one", next.epoch)
 	r, observerCount := s.reputation, 0
+	isOverdue := r.window >= s.pending.window+7*windowsPerDay
 	for _, member := range next.voters.listMembers() {
 		if r.tallies[0].observers.contains(member) || r.tallies[1].observers.contains(member) || r.tallies[2].observers.contains(member) {
 			observerCount++
 		} else {
-			require(r.voters.contains(member) || r.window >= s.pending.window+7*windowsPerDay, "learner %d is not ready", member)
+			require(r.voters.contains(member) || isOverdue, "learner %d is not ready", member)
 		}
 	}
 	require(observerCount >= next.signingKeys.getQuorumSize(), "only %d voters of epoch %d have reported recently", observerCount, next.epoch)
-	s.ranges.verifyHolders(next)
+	s.ranges.verifyHolders(s.chain, next, !isOverdue)
 	r.setVoters(next)
 	s.pending = nil
 }

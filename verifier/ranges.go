@@ -4,6 +4,8 @@ const (
 	firstVersionWithRanges = 4
 	fullCopySetting        = "full_copy_period_millis"
 	minimumFullCopyMillis  = 1000
+	retentionSetting       = "retention_millis"
+	holdSettingPrefix      = "hold_"
 )
 
 type rangeDescriptor struct {
@@ -18,7 +20,7 @@ type custodyCertificate struct {
 	signatures                    memberSignatures
 }
 
-type indexCertificate struct {
+type expiryCertificate struct {
 	descriptor rangeDescriptor
 	epoch      int
 	signedPart []byte
@@ -31,8 +33,9 @@ type rangeSeries struct {
 }
 
 type certifiedRanges struct {
-	indexed, coded rangeSeries
-	holders        memberSet
+	coded                                    rangeSeries
+	holders                                  memberSet
+	expiredCount, expiredHeight, expiredSize int
 }
 
 func (d *decoder) readRangeDescriptor() rangeDescriptor {
@@ -60,19 +63,17 @@ func (d *decoder) readRangeSeries() rangeSeries {
 }
 
 func (d *decoder) readCertifiedRanges() certifiedRanges {
-	return certifiedRanges{d.readRangeSeries(), d.readRangeSeries(), d.readMemberSet()}
+	return certifiedRanges{d.readRangeSeries(), d.readMemberSet(), d.readInt64(), d.readInt64(), d.readInt64()}
 }
 
 func (r certifiedRanges) encodeSection() []byte {
 	e := new(encoder)
-	for _, series := range []rangeSeries{r.indexed, r.coded} {
-		e.writeInt(series.lastHeight, 8).writeInt(series.endIndex, 8)
-		e.writeInt(int(series.statements.size), 8).writeInt(len(series.statements.frontier), 4)
-		for _, root := range series.statements.frontier {
-			e.writeRaw(root[:])
-		}
+	e.writeInt(r.coded.lastHeight, 8).writeInt(r.coded.endIndex, 8)
+	e.writeInt(int(r.coded.statements.size), 8).writeInt(len(r.coded.statements.frontier), 4)
+	for _, root := range r.coded.statements.frontier {
+		e.writeRaw(root[:])
 	}
-	return e.writeMemberSet(r.holders).output
+	return e.writeMemberSet(r.holders).writeInt(r.expiredCount, 8).writeInt(r.expiredHeight, 8).writeInt(r.expiredSize, 8).output
 }
 
 func (s *rangeSeries) appendRange(r rangeDescriptor, statement []byte) {
@@ -82,34 +83,34 @@ func (s *rangeSeries) appendRange(r rangeDescriptor, statement []byte) {
 	s.statements.appendLeaf(hashLeaf(statement))
 }
 
-func (c *configuration) getRequiredHolderCount() int {
-	quorumSize := c.signingKeys.getQuorumSize()
-	return quorumSize + (len(c.signingKeys)-quorumSize+1)/2
+func (c *configuration) findSetting(name string) (int, bool) {
+	if c.extension == nil {
+		return 0, false
+	}
+	value, isSet := c.extension.settings[name]
+	return int(value), isSet
 }
 
-// verifyHolders verifies that the voters of next hold enough of the coded history.
-func (r certifiedRanges) verifyHolders(next *configuration) {
-	holderCount := r.holders.intersect(next.voters).countMembers()
-	require(r.coded.statements.size == 0 || holderCount >= next.getRequiredHolderCount(),
-		"%d voters of epoch %d hold the coded history, expected %d", holderCount, next.epoch, next.getRequiredHolderCount())
-}
-
-func (c indexCertificate) applyRecord(state *shardState, header *blockHeader) {
-	require(state.ledgerVersion >= firstVersionWithRanges, "ledger version %d has no index certificates", state.ledgerVersion)
-	require(c.epoch == header.epoch, "the index certificate has epoch %d, expected %d", c.epoch, header.epoch)
-	state.chain.getNewest().signingKeys.verifyQuorum(buildMessage(tagRangeIndex, state.origin.encodeBinary(), c.signedPart), c.signatures)
-	state.ranges.indexed.appendRange(c.descriptor, c.descriptor.encoded)
+func (c expiryCertificate) applyRecord(state *shardState, header *blockHeader) {
+	require(c.epoch == header.epoch, "the expiry certificate has epoch %d, expected %d", c.epoch, header.epoch)
+	newest, r := state.chain.getNewest(), &state.ranges
+	_, hasRetention := newest.findSetting(retentionSetting)
+	cutoffMillis, _ := newest.findCutoff(state.reputation.timeMillis)
+	require(hasRetention && c.descriptor.timeMillis < cutoffMillis,
+		"no policy allows the expiry of range %d at log time %d", c.descriptor.number, state.reputation.timeMillis)
+	require(c.descriptor.number >= r.expiredCount && uint64(c.descriptor.number)+1 < r.coded.statements.size,
+		"range %d has expired already, or no coded range follows it", c.descriptor.number)
+	newest.signingKeys.verifyQuorum(buildMessage(tagRangeExpiry, state.origin.encodeBinary(), c.signedPart), c.signatures)
+	r.expiredCount, r.expiredHeight, r.expiredSize = c.descriptor.number+1, c.descriptor.lastHeight, c.descriptor.endIndex
 }
 
 func (c custodyCertificate) applyRecord(state *shardState, header *blockHeader) {
 	require(c.epoch == header.epoch, "the custody certificate has epoch %d, expected %d", c.epoch, header.epoch)
 	newest := state.chain.getNewest()
-	require(newest.extension != nil, "epoch %d has no history policy", newest.epoch)
-	fullCopyMillis, hasPolicy := newest.extension.settings[fullCopySetting]
-	require(hasPolicy && state.reputation.timeMillis-c.descriptor.timeMillis >= max(int(fullCopyMillis), minimumFullCopyMillis),
+	fullCopyMillis, hasPolicy := newest.findSetting(fullCopySetting)
+	require(hasPolicy && state.reputation.timeMillis-c.descriptor.timeMillis >= max(fullCopyMillis, minimumFullCopyMillis),
 		"no policy allows coding range %d at log time %d", c.descriptor.number, state.reputation.timeMillis)
-	memberCount, quorumSize := len(newest.signingKeys), newest.signingKeys.getQuorumSize()
-	require(c.memberCount == len(newest.memberNames) && c.dataCount == quorumSize-(memberCount-1)/3,
+	require(codeParameters{c.memberCount, c.dataCount} == computeAssignment(state.chain).getCode(),
 		"range %d has a code of %d of %d fragments", c.descriptor.number, c.dataCount, c.memberCount)
 	holderCount := newest.getRequiredHolderCount()
 	require(len(c.signatures) >= holderCount, "range %d has %d holders, expected at least %d", c.descriptor.number, len(c.signatures), holderCount)

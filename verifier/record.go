@@ -80,9 +80,11 @@ func (d *decoder) readRecord() record {
 		return pendingConfiguration{d.readSignedConfiguration(), d.getBytesSince(start)}
 	case 15:
 		return d.readReadiness()
+	case 18:
+		return d.readCustodyClaim()
 	default:
 		require(tag == 10, "record tag %d is unknown", tag)
-		return indexCertificate{d.readRangeDescriptor(), d.readU32(), d.getBytesSince(start), d.readMemberSignatures()}
+		return expiryCertificate{d.readRangeDescriptor(), d.readU32(), d.getBytesSince(start), d.readMemberSignatures()}
 	}
 }
 

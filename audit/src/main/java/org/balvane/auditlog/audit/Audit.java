@@ -207,7 +207,7 @@ public final class Audit implements Closeable {
             int shard = directory.exists() ? directory.findShard(chain) : -1;
             if (shard >= 0) {
                 CodedDirectory.Verdict verdict = directory.verifyHeaders(chain, shard);
-                getShard(shard).addCodedHeight(verdict.height());
+                getShard(shard).addCodedHeight(verdict.start(), verdict.height());
                 Optional.ofNullable(verdict.problem()).ifPresent(warnings::add);
             }
         }
@@ -403,6 +403,13 @@ public final class Audit implements Closeable {
         Expiry expiry = audit.findExpiry(chain);
         if (expiry != null && !expiry.isSignerCurrent(chain)) {
             warnings.add("shard " + report.shard() + ": " + expiry.describeRetiredSigner());
+        }
+        if (expiry != null
+                && audit.createRetentionCheck().findViolation(expiry) == null
+                && audit.createRetentionCheck().restsOnEarlierEpoch(expiry)) {
+            warnings.add("shard " + report.shard() + ": the current retention policy would forbid the expiry by "
+                    + expiry.signer().name() + ", and only that member's word places it in the earlier epoch "
+                    + expiry.signerEpoch());
         }
         long uncheckedCount = audit.getUncheckedCount();
         if (uncheckedCount > 0) {

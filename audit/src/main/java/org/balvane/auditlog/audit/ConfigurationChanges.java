@@ -1,5 +1,7 @@
 package org.balvane.auditlog.audit;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +12,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.format.history.RetentionPolicy;
 
 /** Describes every difference between two configurations, for those who sign or audit a successor. */
 public final class ConfigurationChanges {
@@ -75,18 +78,31 @@ public final class ConfigurationChanges {
         Map<String, Long> newSettings = next.extension().settings();
         newSettings.forEach((name, value) -> {
             if (!value.equals(oldSettings.get(name))) {
-                changes.add("setting " + name + ": " + value
-                        + (name.equals(HistoryPolicy.FULL_COPY_SETTING)
-                                ? "; nodes code older history and delete its full copies"
-                                : ""));
+                changes.add("setting " + name + ": " + value + describeEffect(name, value));
             }
         });
         subtract(List.copyOf(oldSettings.keySet()), List.copyOf(newSettings.keySet()))
-                .forEach(name -> changes.add("setting " + name + ": removed"));
+                .forEach(name -> changes.add("setting " + name + ": removed"
+                        + (name.startsWith(RetentionPolicy.HOLD_SETTING_PREFIX)
+                                ? "; the entries that it kept may be deleted for good"
+                                : "")));
         return changes;
     }
 
     private static <T> Stream<T> subtract(List<T> values, List<T> removed) {
         return values.stream().filter(Predicate.not(new HashSet<>(removed)::contains));
+    }
+
+    private static String describeEffect(String name, long value) {
+        return switch (name) {
+            case HistoryPolicy.FULL_COPY_SETTING -> "; nodes code older history and delete its full copies";
+            case RetentionPolicy.RETENTION_SETTING ->
+                "; nodes delete coded history for good after "
+                        + Duration.ofMillis(value).toDays() + " days";
+            default ->
+                name.startsWith(RetentionPolicy.HOLD_SETTING_PREFIX)
+                        ? "; nothing saved from " + Instant.ofEpochMilli(value) + " on is deleted"
+                        : "";
+        };
     }
 }

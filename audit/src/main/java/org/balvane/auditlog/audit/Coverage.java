@@ -13,9 +13,10 @@ final class Coverage {
     /** The blocks after {@code start}, up to and including {@code end}. */
     record Span(Position start, Position end) {}
 
-    record Position(long height, long size) {
+    record Position(long height, long size, long timeMillis) {
         static Position of(BlockHeader header) {
-            return new Position(header.height(), header.treeSize());
+            return new Position(
+                    header.height(), header.treeSize(), header.summary().timeMillis());
         }
     }
 
@@ -38,7 +39,7 @@ final class Coverage {
     /** Returns the missing runs between genesis and the newest covered block. */
     List<Span> findGaps() {
         List<Span> gaps = new ArrayList<>();
-        Position covered = new Position(0, 0);
+        Position covered = new Position(0, 0, 0);
         for (Span span : spansByStart.values()) {
             if (span.start().height() > covered.height()) {
                 gaps.add(new Span(covered, span.start()));

@@ -39,6 +39,8 @@ public record Finding(
         CUT_TAIL,
         /** An expiry record does not verify, or contradicts the log; the finding has no position. */
         INVALID_EXPIRY,
+        /** A member's expiry record covers entries that the retention policy keeps. */
+        FORBIDDEN_DELETION,
         MISSING_SHARD,
         /** Two certified checkpoints cannot lie on one chain. */
         CONFLICTING_CHECKPOINTS,

@@ -80,8 +80,44 @@ final class ShardAudit implements Closeable {
     }
 
     /** Has the gaps up to {@code height}, whose signed headers verify, reported as coded. */
-    void addCodedHeight(long height) {
-        codedHeight = Math.max(codedHeight, height);
+    void addCodedHeight(BlockHeader start, long height) {
+        if (start.height() == 0
+                || createRetentionCheck().hasExpired(start.summary().timeMillis())) {
+            codedHeight = Math.max(codedHeight, height);
+        }
+    }
+
+    RetentionCheck createRetentionCheck() {
+        return new RetentionCheck(
+                newest.getConfigurations(),
+                history.getActivations(),
+                newest.getHeader().summary().timeMillis());
+    }
+
+    /** Returns the end of the last gap whose retention has ended, or null. */
+    private Coverage.@Nullable Position findRetentionEnd() {
+        RetentionCheck retention = createRetentionCheck();
+        return coverage.findGaps().reversed().stream()
+                .map(Coverage.Span::end)
+                .filter(end -> end.height() > getStartHeight() && retention.hasExpired(end.timeMillis()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private long findExpiredHeight(@Nullable Expiry expiry) {
+        Coverage.Position end = findRetentionEnd();
+        return Math.max(
+                end == null ? 0 : end.height(),
+                expiry == null ? 0 : expiry.header().height());
+    }
+
+    private @Nullable String describeExpiry(@Nullable Expiry expiry) {
+        Coverage.Position end = findRetentionEnd();
+        if (end == null || (expiry != null && expiry.header().height() >= end.height())) {
+            return expiry == null ? null : expiry.toString();
+        }
+        return "the entries before index " + end.size() + " (up to height " + end.height() + " and log time "
+                + Instant.ofEpochMilli(end.timeMillis()) + ") have expired under the retention policy";
     }
 
     /** Lets {@code record} excuse the gaps that it covers if the log continues from its checkpoint. Call it after the last segment was added. */
@@ -247,10 +283,15 @@ final class ShardAudit implements Closeable {
     List<Finding> collectFindings(ConfigurationChain chain) throws IOException, VerificationException {
         List<Finding> findings = new ArrayList<>(invalidSegments);
         Expiry expiry = findExpiry(chain);
+        String violation = expiry == null || expiry.header().height() <= getStartHeight()
+                ? null
+                : createRetentionCheck().findViolation(expiry);
+        if (violation != null) {
+            findings.add(new Finding(Finding.Kind.FORBIDDEN_DELETION, shard, 1, 0, violation));
+        }
+        long expiredHeight = findExpiredHeight(expiry);
         for (Coverage.Span gap : coverage.findGaps()) {
-            boolean expired =
-                    expiry != null && gap.end().height() <= expiry.header().height();
-            if (!expired
+            if (gap.end().height() > expiredHeight
                     && gap.end().height() > getStartHeight()
                     && !hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
                 Finding.Kind kind = gap.end().height() <= codedHeight
@@ -299,8 +340,7 @@ final class ShardAudit implements Closeable {
         return new ShardReport(
                 shard,
                 coverage.getFirstIndex(Math.max(
-                        Math.max(Math.max(prunedHeight, codedHeight), getStartHeight()),
-                        expiry == null ? 0 : expiry.header().height())),
+                        Math.max(Math.max(prunedHeight, codedHeight), getStartHeight()), findExpiredHeight(expiry))),
                 header.treeSize(),
                 header.summary().treeRoot().toBytes().toBase64(),
                 header.height(),
@@ -308,8 +348,8 @@ final class ShardAudit implements Closeable {
                 header.summary().timeMillis(),
                 VerifiedSegment.computeDigest(header).toString(),
                 bounds == null ? null : bounds.findSinceHash(),
-                complete && expiry == null && getStartHeight() == 0,
-                expiry == null ? null : expiry.toString(),
+                complete && findExpiredHeight(expiry) == 0 && getStartHeight() == 0,
+                describeExpiry(expiry),
                 segmentCount,
                 anchoredSize,
                 matchedCount,

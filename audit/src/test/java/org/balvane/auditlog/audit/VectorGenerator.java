@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.CustodyCertificate;
+import org.balvane.auditlog.format.CustodyClaim;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Entry;
@@ -49,6 +51,7 @@ import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.json.Json;
@@ -225,15 +228,30 @@ final class VectorGenerator {
         new TestReports(cluster, chain).appendWindows(1, MemberSet.EMPTY);
         addInvalidRecord("custody-of-a-bare-quorum", certificates.signCustody(first, 3));
         addInvalidRecord(
-                "custody-with-index-signatures",
+                "custody-with-expiry-signatures",
                 new CustodyCertificate(
-                        first, certificates.signIndex(first.range(), 4).signatures()));
-        addInvalidRecord("index-below-quorum", certificates.signIndex(first.range(), 2));
-        chain.appendRecords(List.of(certificates.signIndex(first.range(), 3), certificates.signCustody(first, 4)));
+                        first, certificates.signExpiry(first.range(), 4).signatures()));
+
+        chain.appendRecords(List.of(certificates.signCustody(first, 4)));
         addInvalidRecord("repeated-custody", certificates.signCustody(first, 4));
         Custody second = certificates.createCustody(chain.getHeight());
         new TestReports(cluster, chain).appendWindows(1, MemberSet.EMPTY);
         chain.appendRecords(List.of(certificates.signCustody(second, 4)));
+        addInvalidRecord("expiry-without-a-retention", certificates.signExpiry(first.range(), 3));
+        Map<String, Long> settings = new HashMap<>(
+                chain.getState().getConfigurations().getNewest().extension().settings());
+        settings.put(RetentionPolicy.RETENTION_SETTING, 1000L);
+        settings.put(RetentionPolicy.HOLD_SETTING_PREFIX + "case", first.range().timeMillis());
+        chain.appendRecords(List.of(chain.signSettings(settings)));
+        chain.appendEntries(1, 20);
+        addInvalidRecord("expiry-under-a-hold", certificates.signExpiry(first.range(), 3));
+        settings.remove(RetentionPolicy.HOLD_SETTING_PREFIX + "case");
+        chain.appendRecords(List.of(chain.signSettings(settings)));
+        chain.appendEntries(1, 20);
+        addInvalidRecord("expiry-below-quorum", certificates.signExpiry(first.range(), 2));
+        addInvalidRecord("expiry-of-the-newest-range", certificates.signExpiry(second.range(), 3));
+        chain.appendRecords(List.of(certificates.signExpiry(first.range(), 3)));
+        addInvalidRecord("repeated-expiry", certificates.signExpiry(first.range(), 3));
     }
 
     /** Member 4 joins, which raises the quorum to 4, and leaves again. */
@@ -253,6 +271,14 @@ final class VectorGenerator {
                         reports.getOpenWindow(),
                         cluster.signingKeys.getFirst()));
         chain.appendRecords(List.of(chain.signReadiness(4)));
+        TestCertificates certificates = new TestCertificates(cluster, chain);
+        certificates.appendClaims(0, 1, 2);
+        addInvalidRecord("addition-with-too-few-holders", addition);
+        addInvalidRecord("repeated-claim", certificates.signClaim(2));
+        CustodyClaim claim = certificates.signClaim(3);
+        addInvalidRecord(
+                "claim-by-another-member", new CustodyClaim(4, claim.epoch(), claim.rangeCount(), claim.signature()));
+        certificates.appendClaims(4);
         chain.appendRecords(List.of(addition));
         chain.appendEntries(new ProducerId(4, 0, 0), chain.createEntries(2, 20));
         addReceipt("quorum-of-the-previous-epoch", signNewestReceipt(MemberSet.of(0, 1, 2)), false);
@@ -260,6 +286,7 @@ final class VectorGenerator {
         SignedConfiguration removal = chain.signMemberChange(0, MemberSet.of(4));
         chain.appendRecords(List.of(new PendingConfiguration(removal)));
         reports.appendWindows(1, MemberSet.EMPTY);
+        certificates.appendClaims(0, 1, 2, 3);
         chain.appendRecords(List.of(removal));
         chain.appendEntries(2, 20);
         addInvalidRecord("certificate-of-retired-member", chain.issueCertificate(new ClientId(4, 1)));
@@ -365,10 +392,10 @@ final class VectorGenerator {
         chain.appendEntries(new ProducerId(2, 7, 1), chain.createEntries(3, 20));
         TestLogs.rotateSigningKeys(cluster, List.of(chain));
         chain.appendEntries(3, 20);
-        writeMemberChangeCases();
         chain.appendRecords(List.of(chain.signSettings(SETTINGS)));
         chain.appendEntries(3, 20);
         writeRangeCases();
+        writeMemberChangeCases();
         List<Member> members =
                 new ArrayList<>(chain.getState().getConfigurations().getNewest().members());
         Ed25519 newcomerKey = Ed25519.generate();

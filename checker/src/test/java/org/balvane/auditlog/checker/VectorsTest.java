@@ -107,7 +107,10 @@ final class VectorsTest {
     @ParameterizedTest
     @CsvSource({
         "custody-of-a-bare-quorum, too few holders",
-        "custody-with-index-signatures, invalid signature",
+        "custody-with-expiry-signatures, invalid signature",
+        "expiry-below-quorum, quorum",
+        "repeated-expiry, has expired already",
+        "claim-by-another-member, invalid signature of a custody claim",
         "certificate-revocation-before-upgrade, precedes ledger version 4",
         "certificate-revocation-by-another-member, invalid signature",
         "repeated-custody, does not follow",

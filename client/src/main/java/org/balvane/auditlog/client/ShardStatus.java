@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param toleratedFailures how many more nodes can fail before the shard stops or risks saved entries; negative if a quorum lacks that many
  * @param endedTerms recent terms, oldest first
  * @param codedSize the entries under a custody certificate: the most that more than {@code f} nodes report
+ * @param expiredSize the first of those, which the retention policy has deleted
  * @param fragmentHolders the members whose recovered nodes report that they lack no fragment of the coded history
  * @param slowMembers the running members that delay appends while they lead, or while the quorum needs them
  */
@@ -37,6 +38,7 @@ public record ShardStatus(
         List<Node> nodes,
         List<NodeStatus.TermEnd> endedTerms,
         long codedSize,
+        long expiredSize,
         List<Integer> fragmentHolders,
         List<SlowMember> slowMembers) {
     /** Describes a shard without coded history or slow members. */
@@ -64,6 +66,7 @@ public record ShardStatus(
                 toleratedFailures,
                 nodes,
                 endedTerms,
+                0,
                 0,
                 nodes.stream().map(Node::member).toList(),
                 List.of());

@@ -201,7 +201,8 @@ final class StatusQuery {
                         .mapToObj(member -> describeNode(member, leader, newest, coverage))
                         .toList(),
                 mergeTermEnds(term),
-                findCodedSize(),
+                findConfirmedSize(CustodyStatus::codedSize),
+                findConfirmedSize(CustodyStatus::expiredSize),
                 custodies.entrySet().stream()
                         .filter(custody -> custody.getValue().missingFragmentCount() == 0)
                         .map(Map.Entry::getKey)
@@ -211,9 +212,9 @@ final class StatusQuery {
                         .toList()));
     }
 
-    private long findCodedSize() {
+    private long findConfirmedSize(Function<CustodyStatus, Long> getSize) {
         return custodies.values().stream()
-                .map(CustodyStatus::codedSize)
+                .map(getSize)
                 .sorted(Comparator.reverseOrder())
                 .limit(configuration.getFaultLimit() + 1L)
                 .min(Comparator.naturalOrder())

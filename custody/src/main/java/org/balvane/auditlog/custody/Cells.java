@@ -19,11 +19,13 @@ import org.balvane.auditlog.format.merkle.RangeProof;
  * @param cellProof leads from the cells to {@code fragmentHash}
  * @param fragmentProof leads from {@code fragmentHash} to the certified fragment root
  */
-record Cells(Bytes data, RangeProof cellProof, Hash fragmentHash, List<Hash> fragmentProof) implements Encodable {
+record Cells(int fragmentIndex, Bytes data, RangeProof cellProof, Hash fragmentHash, List<Hash> fragmentProof)
+        implements Encodable {
     static final int MAX_LENGTH = StripeRun.MAX_STRIPE_COUNT * CodeParameters.CELL_BYTES + 4096;
 
     static Cells readFrom(Decoder decoder) {
         return new Cells(
+                decoder.readU8(),
                 decoder.readBytes("cells", MAX_LENGTH),
                 RangeProof.readFrom(decoder),
                 decoder.readHash(),
@@ -35,7 +37,7 @@ record Cells(Bytes data, RangeProof cellProof, Hash fragmentHash, List<Hash> fra
         return data.slice(offset, Math.min(CodeParameters.CELL_BYTES, data.length() - offset));
     }
 
-    void verify(StripeRun run, int fragmentIndex) throws VerificationException {
+    void verify(StripeRun run) throws VerificationException {
         Custody custody = run.custody();
         if (data.length() != run.getFragmentLength()) {
             throw new VerificationException(
@@ -52,6 +54,10 @@ record Cells(Bytes data, RangeProof cellProof, Hash fragmentHash, List<Hash> fra
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.write(data).write(cellProof).write(fragmentHash).writeList(fragmentProof);
+        encoder.writeU8(fragmentIndex)
+                .write(data)
+                .write(cellProof)
+                .write(fragmentHash)
+                .writeList(fragmentProof);
     }
 }

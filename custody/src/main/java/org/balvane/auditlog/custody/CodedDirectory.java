@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The range files of a data directory, read from another process and trusted in nothing. */
 public record CodedDirectory(Path dataDirectory) {
-    /** The signed headers verify from genesis to {@code height}, as do the fragments. {@code problem} says why no later ones do. */
-    public record Verdict(long height, @Nullable String problem) {}
+    /** The signed headers after {@code start} verify up to {@code height}, as do the fragments. {@code problem} says why no later ones do. */
+    public record Verdict(
+            BlockHeader start, long height, @Nullable String problem) {}
 
     public boolean exists() {
         return Files.isDirectory(CodedLayout.of(dataDirectory).directory());
@@ -34,22 +35,36 @@ public record CodedDirectory(Path dataDirectory) {
     }
 
     /** Verifies what one member can verify alone, which excludes the content of the entries. */
-    public Verdict verifyHeaders(ConfigurationChain chain, int shard) throws InterruptedIOException {
-        BlockHeader last = LedgerState.createGenesis(chain, shard).getHeader();
-        for (long number = 0; ; number++) {
+    public Verdict verifyHeaders(ConfigurationChain chain, int shard) throws IOException {
+        BlockHeader start = LedgerState.createGenesis(chain, shard).getHeader();
+        BlockHeader last = start;
+        for (long number = findFirstNumber(); ; number++) {
             Path path = CodedLayout.of(dataDirectory).getRangeFile(number);
             try {
                 RangeFile file = RangeFile.readBack(path, _ -> {});
-                last = verifyHeaders(file, last, chain).listHeaders().getLast();
+                BlockHeader parent =
+                        last.height() == 0 && number > 0 ? file.readHeaders().parent() : last;
+                if (!parent.origin().equals(start.origin())) {
+                    throw new VerificationException("it is of " + parent.origin());
+                }
+                BlockHeader end =
+                        verifyHeaders(file, parent, chain).listHeaders().getLast();
+                start = last.height() == 0 ? parent : start;
+                last = end;
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException("interrupted while verifying " + path);
             } catch (NoSuchFileException _) {
-                return new Verdict(last.height(), null);
+                return new Verdict(start, last.height(), null);
             } catch (IOException | FormatException | VerificationException e) {
-                return new Verdict(last.height(), path + " is damaged: " + e.getMessage());
+                return new Verdict(start, last.height(), path + " is damaged: " + e.getMessage());
             }
         }
+    }
+
+    /** Returns the lowest number that has a file, or 0. */
+    long findFirstNumber() throws IOException {
+        return Math.max(0, CodedLayout.of(dataDirectory).findFirstNumber());
     }
 
     /** Returns the file of range {@code number}, which is still pending if the node stopped early, or null if there is no readable one. */

@@ -1,7 +1,13 @@
 package org.balvane.auditlog.custody;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The paths below a data directory's {@code coded}; docs/storage.md describes them. */
 record CodedLayout(Path directory) {
@@ -33,5 +39,33 @@ record CodedLayout(Path directory) {
 
     Path getRangeFile(long number) {
         return directory.resolve(String.format(Locale.ROOT, "%05d/%09d.range", number / BUCKET_RANGE_COUNT, number));
+    }
+
+    /** Returns the number after the last one in the bucket of {@code number}. */
+    static long getBucketEnd(long number) {
+        return (number / BUCKET_RANGE_COUNT + 1) * BUCKET_RANGE_COUNT;
+    }
+
+    /** Returns the lowest number that has a range file, or -1. */
+    long findFirstNumber() throws IOException {
+        for (Path bucket : listSorted(directory, "[0-9][0-9][0-9][0-9][0-9]")) {
+            for (Path file : listSorted(bucket, "[0-9]".repeat(9) + ".range")) {
+                long number = Long.parseLong(String.valueOf(file.getFileName()).substring(0, 9));
+                if (file.equals(getRangeFile(number))) {
+                    return number;
+                }
+            }
+        }
+        return -1;
+    }
+
+    private static SortedSet<Path> listSorted(Path parent, String glob) throws IOException {
+        SortedSet<Path> paths = new TreeSet<>();
+        try (DirectoryStream<Path> stream = Files.newDirectoryStream(parent, glob)) {
+            stream.forEach(paths::add);
+        } catch (NoSuchFileException _) {
+            // Nothing is coded yet, or the bucket has just expired.
+        }
+        return paths;
     }
 }

@@ -50,7 +50,17 @@ final class CodedRanges implements CodedHistory {
     @Override
     public long getHeldHeight() {
         RangeDescriptor last = store.getLastHeld();
-        return last == null ? 0 : last.lastHeight();
+        return last == null || !store.isHeld(last.number()) ? 0 : last.lastHeight();
+    }
+
+    @Override
+    public long getExpiredHeight() {
+        return store.getExpired().lastHeight();
+    }
+
+    @Override
+    public long getExpiredSize() {
+        return store.getExpired().endIndex();
     }
 
     @Override
@@ -63,7 +73,7 @@ final class CodedRanges implements CodedHistory {
     @Override
     public <T> T query(long height, HistorySection.Query<T> query) {
         try {
-            return query.run(new Section(store.getCatalog().findByHeight(height)));
+            return query.run(new Section(store.getCatalog().findByHeight(Math.max(height, getExpiredHeight() + 1))));
         } catch (IOException | UncheckedIOException | FormatException e) {
             throw new HistoryUnavailableException(
                     HistoryUnavailableException.Reason.DAMAGED, "cannot read the coded height " + height + ": " + e);

@@ -5,21 +5,30 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.CustodyCertificate;
+import org.balvane.auditlog.format.CustodyClaim;
+import org.balvane.auditlog.format.ExpiryCertificate;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
+import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes one node through the steps of each range: code, sign, catalog, hold, delete. Every step is derived from the disk and the
+ * Takes one node through the steps of each range: code, sign, catalog, hold, delete the full copy, expire. Every step is derived from the disk and the
  * checkpointed state, so a restart continues anywhere. It signs only while it lacks no earlier fragment. Not thread-safe.
  */
 final class Custodian {
@@ -29,7 +38,10 @@ final class Custodian {
     private final RangeStore store;
     private final PeerSource peers;
     private final RangeCoder coder;
-    private final CustodyVoter voter;
+    private final CustodyHost host;
+    private final VoteCollector custodyVotes;
+    private final VoteCollector expiryVotes;
+    private final ExpiryPlanner expiryPlanner;
     private final boolean keepsFullCopies;
 
     /**
@@ -42,17 +54,38 @@ final class Custodian {
     private @Nullable RangePlanner planner;
     private long lastRepairNumber = -1;
 
-    Custodian(LogStore log, RangeStore store, PeerSource peers, CustodyVoter voter, boolean keepsFullCopies) {
+    /** The number of ranges below which no file is left. */
+    private long deletedCount;
+
+    /** Of the pending epoch if there is one, and else of the newest. */
+    private @Nullable FragmentAssignment assignment;
+
+    private @Nullable CustodyClaim claim;
+    private long nextClaimNanos;
+
+    Custodian(LogStore log, RangeStore store, PeerSource peers, CustodyHost host, boolean keepsFullCopies) {
         this.log = log;
         this.store = store;
         this.peers = peers;
-        this.voter = voter;
+        this.host = host;
+        custodyVotes = new VoteCollector(CustodyMessage.Topic.CUSTODY, host, store.getMember());
+        expiryVotes = new VoteCollector(CustodyMessage.Topic.EXPIRY, host, store.getMember());
+        expiryPlanner = new ExpiryPlanner(log.getHistory(), store.getCatalog());
         this.keepsFullCopies = keepsFullCopies;
         coder = new RangeCoder(log.getHistory(), store, peers);
     }
 
+    /** Any thread may call this. */
+    void addVote(int member, CustodyMessage.Vote vote) {
+        custodyVotes.addVote(member, vote);
+        expiryVotes.addVote(member, vote);
+    }
+
     /** Does the most urgent step for the checkpointed {@code state}. Returns false if the node must now wait for the log or its peers. */
     boolean runStep(LedgerState state) throws IOException, VerificationException, InterruptedException {
+        if (!updatePosition(state)) {
+            return false;
+        }
         store.dropDamagedRows();
         if (!isPendingRead) {
             RangeFile file = store.readPending();
@@ -61,7 +94,11 @@ final class Custodian {
         }
         RangeSeries logged = state.getRanges().coded();
         RangeSeries known = store.getCatalog().getSeries();
-        if (holdExistingFile(known)) {
+        CertifiedRanges.Prefix expired = state.getRanges().expired();
+        if (known.getCount() > expired.rangeCount()) {
+            store.markExpired(expired);
+        }
+        if (deleteExpiredFiles() || holdExistingFile(known)) {
             return true;
         }
         if (known.getCount() < logged.getCount()) {
@@ -77,13 +114,82 @@ final class Custodian {
             if (!keepsFullCopies) {
                 log.getMaintenance().deleteCodedSegments(known.endIndex());
             }
-            voteForNextRange(state);
+            claimCustody(state);
+            voteForExpiry(state);
+            try {
+                voteForNextRange(state);
+            } catch (HistoryUnavailableException e) {
+                if (e.getReason() == HistoryUnavailableException.Reason.PRUNED) {
+                    log.getMaintenance().requestPrunedSegment(logged.lastHeight() + 1);
+                }
+                throw e;
+            }
             return false;
         } else {
             // The node has restarted below a checkpoint that it had seen.
             return false;
         }
         return true;
+    }
+
+    /** Returns false while {@code state} is from before this member joined. */
+    private boolean updatePosition(LedgerState state) {
+        SignedConfiguration change = state.getPendingConfiguration();
+        FragmentAssignment known = assignment;
+        if (known == null
+                || known.configuration().epoch() != state.getConfigurations().getEpoch() + (change == null ? 0 : 1)) {
+            FragmentAssignment current = FragmentAssignment.compute(state.getConfigurations());
+            assignment = change == null ? current : current.computeSuccessor(change.configuration());
+            Integer position = current.positionsByMember()
+                    .getOrDefault(
+                            store.getMember(), assignment.positionsByMember().get(store.getMember()));
+            if (position != null) {
+                store.setPosition(position);
+            }
+        }
+        return store.getPosition() >= 0;
+    }
+
+    private boolean deleteExpiredFiles() throws IOException {
+        long expiredCount = store.getExpired().rangeCount();
+        boolean hasDeleted = deletedCount < expiredCount && store.deleteExpiredFiles();
+        deletedCount = hasDeleted ? deletedCount : expiredCount;
+        return hasDeleted;
+    }
+
+    /** A pending change of the voters waits for these claims. */
+    private void claimCustody(LedgerState state) {
+        SignedConfiguration change = state.getPendingConfiguration();
+        Signer signer = change == null ? null : host.findSigner(change.configuration(), store.getMember());
+        long rangeCount = state.getRanges().coded().getCount();
+        if (change == null
+                || signer == null
+                || rangeCount == 0
+                || state.getRanges().holders().contains(store.getMember())) {
+            return;
+        }
+        int epoch = change.configuration().epoch();
+        if (claim == null
+                || claim.epoch() != epoch
+                || claim.rangeCount() != rangeCount
+                || System.nanoTime() - nextClaimNanos >= 0) {
+            claim = CustodyClaim.sign(state.getHeader().origin(), store.getMember(), epoch, rangeCount, signer);
+            nextClaimNanos = System.nanoTime() + VoteCollector.RESEND_INTERVAL.toNanos();
+            host.submitRecord(claim);
+        }
+    }
+
+    private void voteForExpiry(LedgerState state) throws IOException, InterruptedException {
+        RangeDescriptor range = expiryPlanner.findLastExpirable(state);
+        if (range != null) {
+            Committee committee = getCommittee(state);
+            int epoch = committee.getEpoch();
+            expiryVotes.vote(
+                    ExpiryCertificate.getSignedMessage(committee.origin(), range, epoch),
+                    committee,
+                    committee.configuration().getQuorum(),
+                    signatures -> new ExpiryCertificate(range, epoch, signatures));
+        }
     }
 
     /** Only a file that matched the catalog gets a range's name, and the scrubber checks its content. */
@@ -134,7 +240,7 @@ final class Custodian {
         Configuration configuration = state.getConfigurations().getNewest();
         HistoryPolicy policy = HistoryPolicy.find(configuration);
         RangeSeries coded = state.getRanges().coded();
-        if (policy == null) {
+        if (policy == null || !configuration.isVoter(store.getMember())) {
             return;
         }
         if (pending == null || pending.range().number() < coded.getCount() || pending.epoch() < configuration.epoch()) {
@@ -146,17 +252,22 @@ final class Custodian {
                 return;
             }
             RangeWriter.Target target = new RangeWriter.Target(
-                    coded.getCount(), configuration.epoch(), CodeParameters.of(configuration), store.getMember());
+                    coded.getCount(),
+                    configuration.epoch(),
+                    FragmentAssignment.compute(state.getConfigurations()).getCode(),
+                    store.getPosition());
             Custody custody = coder.codeOwnCopy(target, coded.lastHeight() + 1, end.height(), state);
             store.publish(
                     store.getLayout().getTemporaryFile(), store.getLayout().getPendingFile());
             pending = custody;
         }
         if (pending.range().number() == coded.getCount() && pending.epoch() == configuration.epoch()) {
-            voter.vote(
-                    pending,
-                    state.getConfigurations()
-                            .getCommittee(state.getHeader().origin().shard()));
+            Custody custody = pending;
+            custodyVotes.vote(
+                    custody.getSignedMessage(state.getHeader().origin()),
+                    getCommittee(state),
+                    CodeParameters.getRequiredHolderCount(configuration),
+                    signatures -> new CustodyCertificate(custody, signatures));
         }
     }
 
@@ -166,5 +277,9 @@ final class Custodian {
             planner = new RangePlanner(log.getHistory(), policy, coded, last == null ? 0 : last.timeMillis());
         }
         return planner.findEnd();
+    }
+
+    private static Committee getCommittee(LedgerState state) {
+        return state.getConfigurations().getCommittee(state.getHeader().origin().shard());
     }
 }

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.custody;
 
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
@@ -21,4 +22,11 @@ public interface CustodyHost {
     /** Returns the node's private key for {@code key}, or null. */
     @Nullable
     Signer findSigner(PublicKey key);
+
+    /** Returns the node's private key as the voter {@code member} of {@code configuration}, or null. */
+    default @Nullable Signer findSigner(Configuration configuration, int member) {
+        return configuration.isVoter(member)
+                ? findSigner(configuration.members().get(member).signingKey())
+                : null;
+    }
 }

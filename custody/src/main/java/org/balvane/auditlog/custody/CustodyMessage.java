@@ -5,6 +5,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.TaggedCodec;
 import org.balvane.auditlog.format.VerificationException;
@@ -17,7 +18,10 @@ sealed interface CustodyMessage extends Encodable {
     int MAX_STATEMENT_COUNT = 1024;
 
     TaggedCodec<CustodyMessage> CODEC = new TaggedCodec<CustodyMessage>("custody message", 256)
-            .register(0, Vote.class, decoder -> new Vote(Custody.readFrom(decoder), Signature.readFrom(decoder)))
+            .register(
+                    0,
+                    Vote.class,
+                    decoder -> new Vote(decoder.readEnum(Topic.class), decoder.readHash(), Signature.readFrom(decoder)))
             .register(
                     1,
                     GetCells.class,
@@ -37,10 +41,15 @@ sealed interface CustodyMessage extends Encodable {
         long id();
     }
 
-    record Vote(Custody custody, Signature signature) implements CustodyMessage {
+    enum Topic {
+        CUSTODY,
+        EXPIRY
+    }
+
+    record Vote(Topic topic, Hash messageHash, Signature signature) implements CustodyMessage {
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.write(custody).write(signature);
+            encoder.writeEnum(topic).write(messageHash).write(signature);
         }
     }
 

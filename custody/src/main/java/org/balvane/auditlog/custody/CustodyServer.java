@@ -85,7 +85,7 @@ final class CustodyServer {
     }
 
     private Custody readHeldStatement(long number) throws IOException {
-        if (number >= store.getHeldCount()) {
+        if (!store.isHeld(number)) {
             throw new IOException("this node lacks range " + number);
         }
         return store.getCatalog().read(number);

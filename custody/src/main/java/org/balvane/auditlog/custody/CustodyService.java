@@ -9,6 +9,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
@@ -30,7 +31,7 @@ public final class CustodyService implements AutoCloseable {
     private final RangeStore store;
     private final PeerGatherer gatherer;
     private final CustodyServer server;
-    private final CustodyVoter voter;
+
     private final Custodian custodian;
     private final RangeScrubber scrubber;
     private final Semaphore events = new Semaphore(0);
@@ -56,9 +57,9 @@ public final class CustodyService implements AutoCloseable {
         state = checkpointed;
         gatherer = new PeerGatherer(host);
         server = new CustodyServer(store, host);
-        voter = new CustodyVoter(host, store.getMember());
+
         PeerSource peers = new PeerSource(store, gatherer);
-        custodian = new Custodian(log, store, peers, voter, keepsFullCopies);
+        custodian = new Custodian(log, store, peers, host, keepsFullCopies);
         scrubber = new RangeScrubber(store, scrubBytesPerSecond);
         log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
         startIfNeeded();
@@ -88,7 +89,7 @@ public final class CustodyService implements AutoCloseable {
             case CustodyMessage.Request request -> server.addRequest(member, request);
             case CustodyMessage.Response response -> gatherer.onResponse(member, response);
             case CustodyMessage.Vote vote -> {
-                voter.addVote(member, vote);
+                custodian.addVote(member, vote);
                 if (events.availablePermits() == 0) {
                     events.release();
                 }
@@ -98,7 +99,12 @@ public final class CustodyService implements AutoCloseable {
 
     /** Returns the number of certified ranges of which this node has no intact fragment, as far as it knows. */
     public long countMissingFragments() {
-        return Math.max(0, state.getRanges().coded().getCount() - store.getHeldCount())
+        CertifiedRanges ranges = state.getRanges();
+        return Math.max(
+                        0,
+                        ranges.coded().getCount()
+                                - Math.max(
+                                        store.getHeldCount(), ranges.expired().rangeCount()))
                 + store.getSuspects().size();
     }
 

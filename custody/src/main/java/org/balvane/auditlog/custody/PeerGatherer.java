@@ -43,8 +43,8 @@ final class PeerGatherer {
     private final AtomicLongArray latencyNanos = new AtomicLongArray(Limits.MAX_MEMBER_COUNT);
 
     interface Receiver {
-        /** Takes an answer, or throws if it is invalid. */
-        void accept(int peer, Bytes body) throws VerificationException;
+        /** Takes an answer, and returns false if it adds nothing. Throws if it is invalid. */
+        boolean accept(Bytes body) throws VerificationException;
     }
 
     private record Call(Set<Integer> awaitedPeers, BlockingQueue<Map.Entry<Integer, Bytes>> answers) {}
@@ -143,9 +143,9 @@ final class PeerGatherer {
                 return false;
             }
             try {
-                receiver.accept(peer, body);
+                boolean isNew = receiver.accept(body);
                 latencyNanos.set(peer, elapsedNanos);
-                return true;
+                return isNew;
             } catch (VerificationException | FormatException e) {
                 LOG.warn("Rejected coded history from member {}: {}", peer, e.getMessage());
                 return false;

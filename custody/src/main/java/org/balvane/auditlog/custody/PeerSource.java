@@ -32,11 +32,10 @@ final class PeerSource implements ContentReader.Source {
     public void collectCells(StripeRun run, StripeDecoder decoder) throws IOException {
         Custody custody = run.custody();
         long number = custody.range().number();
-        if (number < store.getHeldCount()) {
+        if (store.isHeld(number)) {
             try {
-                decoder.addCells(
-                        custody.getFragmentIndex(store.getMember()),
-                        store.queryFile(custody, file -> file.readCells(run)));
+                decoder.addCells(store.queryFile(custody, file -> file.readCells(run)));
+
             } catch (HistoryUnavailableException | VerificationException _) {
                 // The store has noted the damage, and one more peer replaces this fragment.
             }
@@ -46,8 +45,7 @@ final class PeerSource implements ContentReader.Source {
                     id -> new CustodyMessage.GetCells(id, number, run.firstStripe(), run.stripeCount()),
                     decoder.countMissingFragments(),
                     TIMEOUT,
-                    (peer, body) ->
-                            decoder.addCells(custody.getFragmentIndex(peer), Decoder.decode(body, Cells::readFrom)));
+                    body -> decoder.addCells(Decoder.decode(body, Cells::readFrom)));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while fetching " + custody.range());
@@ -56,11 +54,11 @@ final class PeerSource implements ContentReader.Source {
 
     RangeHeaders fetchHeaders(RangeDescriptor range, LedgerState state) throws InterruptedException {
         List<RangeHeaders> result = new ArrayList<>();
-        peers.gather(id -> new CustodyMessage.GetHeaders(id, range.number()), 1, HEADERS_TIMEOUT, (_, body) -> {
+        peers.gather(id -> new CustodyMessage.GetHeaders(id, range.number()), 1, HEADERS_TIMEOUT, body -> {
             RangeHeaders headers = Decoder.decode(body, RangeHeaders::readFrom);
             headers.verify(
                     range, state.getConfigurations(), state.getHeader().origin().shard());
-            result.add(headers);
+            return result.add(headers);
         });
         return getResult(result, "the headers of " + range);
     }
@@ -68,12 +66,11 @@ final class PeerSource implements ContentReader.Source {
     /** Returns at least one statement of {@code series}, from {@code firstNumber} on. */
     List<Custody> fetchStatements(long firstNumber, RangeSeries series) throws InterruptedException {
         List<List<Custody>> result = new ArrayList<>();
-        peers.gather(
-                id -> new CustodyMessage.GetStatements(id, firstNumber, series.getCount()), 1, TIMEOUT, (_, body) -> {
-                    CustodyMessage.Statements batch = Decoder.decode(body, CustodyMessage.Statements::readFrom);
-                    batch.verify(firstNumber, series);
-                    result.add(batch.statements());
-                });
+        peers.gather(id -> new CustodyMessage.GetStatements(id, firstNumber, series.getCount()), 1, TIMEOUT, body -> {
+            CustodyMessage.Statements batch = Decoder.decode(body, CustodyMessage.Statements::readFrom);
+            batch.verify(firstNumber, series);
+            return result.add(batch.statements());
+        });
         return getResult(result, "the statement of range " + firstNumber);
     }
 

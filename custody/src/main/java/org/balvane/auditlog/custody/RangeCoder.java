@@ -64,7 +64,7 @@ final class RangeCoder {
             throws IOException, VerificationException, InterruptedException {
         RangeDescriptor range = custody.range();
         RangeWriter.Target target =
-                new RangeWriter.Target(range.number(), custody.epoch(), custody.code(), store.getMember());
+                new RangeWriter.Target(range.number(), custody.epoch(), custody.code(), store.getPosition());
         Custody restored;
         try {
             restored = codeOwnCopy(target, range.firstHeight(), range.lastHeight(), newest);
@@ -115,7 +115,7 @@ final class RangeCoder {
 
     private Custody readBack(Custody written) throws IOException, InterruptedException {
         if (!RangeFile.readBack(store.getLayout().getTemporaryFile(), pacer::pace)
-                .isFragmentOf(written, store.getMember())) {
+                .isFragmentOf(written, store.getPosition())) {
             throw new IOException("the fragment of " + written.range() + " reads back as another");
         }
         return written;

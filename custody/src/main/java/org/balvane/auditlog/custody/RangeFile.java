@@ -58,8 +58,8 @@ record RangeFile(Path path, RangeSummary summary) {
         return summary.custody();
     }
 
-    boolean isFragmentOf(Custody custody, int member) {
-        return getCustody().equals(custody) && summary.fragmentIndex() == custody.getFragmentIndex(member);
+    boolean isFragmentOf(Custody custody, int position) {
+        return getCustody().equals(custody) && summary.fragmentIndex() == custody.getFragmentIndex(position);
     }
 
     Cells readCells(StripeRun run) throws IOException {
@@ -117,6 +117,7 @@ record RangeFile(Path path, RangeSummary summary) {
 
     private Cells readCells(StripeRun run, MemoryTree tree) throws IOException {
         Cells cells = new Cells(
+                summary.fragmentIndex(),
                 read(run.getFragmentOffset(), run.getFragmentLength()),
                 RangeProof.build(
                         tree,
@@ -126,7 +127,7 @@ record RangeFile(Path path, RangeSummary summary) {
                 tree.computeRoot(),
                 summary.fragmentProof());
         try {
-            cells.verify(run, summary.fragmentIndex());
+            cells.verify(run);
             return cells;
         } catch (VerificationException e) {
             throw new FormatException("the fragment is altered after offset " + run.getFragmentOffset(), e);

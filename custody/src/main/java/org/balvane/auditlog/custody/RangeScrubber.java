@@ -30,13 +30,14 @@ final class RangeScrubber {
     void scrubNextRange() throws IOException, InterruptedException {
         if (nextNumber >= passEndNumber) {
             Thread.sleep(PAUSE_BETWEEN_PASSES);
-            nextNumber = 0;
+            nextNumber = store.getExpired().rangeCount();
             passEndNumber = store.getHeldCount();
             return;
         }
         pacer.pace(FILE_COST_BYTES);
-        long number = nextNumber++;
-        if (number < store.getHeldCount()) {
+        long number = Math.max(nextNumber, store.getExpired().rangeCount());
+        nextNumber = number + 1;
+        if (store.isHeld(number)) {
             store.scrub(store.getCatalog().read(number), pacer::pace);
         }
     }

@@ -11,15 +11,17 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LruCache;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's range files and their catalog. It holds a prefix of the certified ranges, apart from the suspects in it. One thread may
+ * One node's range files and their catalog. It holds a prefix of the certified ranges, apart from the expired ones and the suspects in it. One thread may
  * write while others read.
  */
 public final class RangeStore {
@@ -36,6 +38,8 @@ public final class RangeStore {
 
     private volatile LruCache<Custody, RangeFile> files = new LruCache<>(CACHED_FILE_COUNT);
     private volatile @Nullable RangeDescriptor lastHeld;
+    private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
+    private volatile int position = -1;
 
     interface FileQuery<T> {
         T run(RangeFile file) throws IOException;
@@ -55,6 +59,49 @@ public final class RangeStore {
 
     int getMember() {
         return member;
+    }
+
+    /** Returns the member's position in the {@link FragmentAssignment}, or -1 until it is known. */
+    int getPosition() {
+        return position;
+    }
+
+    void setPosition(int newPosition) {
+        position = newPosition;
+    }
+
+    CertifiedRanges.Prefix getExpired() {
+        return expired;
+    }
+
+    boolean isHeld(long number) {
+        return number >= expired.rangeCount() && number < getHeldCount();
+    }
+
+    /** Stops serving and repairing the ranges of a checkpointed {@code prefix}, which the catalog has. */
+    void markExpired(CertifiedRanges.Prefix prefix) throws IOException {
+        if (prefix.rangeCount() > expired.rangeCount()) {
+            expired = prefix;
+        }
+        suspects.headMap(prefix.rangeCount()).clear();
+        if (getHeldCount() < prefix.rangeCount()) {
+            lastHeld = catalog.read(prefix.rangeCount() - 1).range();
+        }
+    }
+
+    /** Deletes the oldest files of expired ranges, so that what remains after a crash is a suffix. Returns false if there is none. */
+    boolean deleteExpiredFiles() throws IOException {
+        long number = layout.findFirstNumber();
+        if (number < 0 || number >= expired.rangeCount()) {
+            return false;
+        }
+        for (long end = Math.min(expired.rangeCount(), CodedLayout.getBucketEnd(number)); number < end; number++) {
+            Files.deleteIfExists(layout.getRangeFile(number));
+        }
+        if (number == CodedLayout.getBucketEnd(number - 1)) {
+            Files.delete(Objects.requireNonNull(layout.getRangeFile(number - 1).getParent()));
+        }
+        return true;
     }
 
     CustodyCatalog getCatalog() {
@@ -135,7 +182,7 @@ public final class RangeStore {
     }
 
     private RangeFile checkStatement(RangeFile file, Custody custody) {
-        if (!file.isFragmentOf(custody, member)) {
+        if (!file.isFragmentOf(custody, position)) {
             throw new FormatException("the file is not the fragment of member " + member + " of " + custody.range());
         }
         return file;
@@ -145,6 +192,7 @@ public final class RangeStore {
         long number = custody.range().number();
         String description = "cannot read " + layout.getRangeFile(number) + ": " + cause;
         if (!Thread.currentThread().isInterrupted()
+                && number >= expired.rangeCount()
                 && suspects.size() < MAX_SUSPECT_COUNT
                 && suspects.putIfAbsent(number, custody.range()) == null) {
             onDamage.accept(description);

@@ -50,9 +50,9 @@ final class RangeWriter implements Closeable {
     private long syncedLength;
 
     /** Which fragment to write. */
-    record Target(long rangeNumber, int epoch, CodeParameters code, int member) {
+    record Target(long rangeNumber, int epoch, CodeParameters code, int position) {
         int getFragmentIndex() {
-            return Custody.getFragmentIndex(code, rangeNumber, member);
+            return Custody.getFragmentIndex(code, rangeNumber, position);
         }
     }
 

@@ -10,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the fragments in several members' data directories back into ordinary segments, without a cluster. The directories may be
- * damaged or forged. It stops at the first range that has too few intact fragments.
+ * damaged or forged. It starts at the first checkpoint in the ranges that have not expired, and stops at the first range that has too few
+ * intact fragments.
  */
 public final class SegmentRebuilder {
     private final List<CodedDirectory> directories;
@@ -45,6 +48,7 @@ public final class SegmentRebuilder {
     private ConfigurationChain chain;
     private LedgerState state;
     private @Nullable Snapshot segmentStart;
+    private boolean hasStarted;
     private @Nullable SegmentWriter segment;
 
     private SegmentRebuilder(ConfigurationChain chain, int shard, List<CodedDirectory> directories, Path output) {
@@ -82,7 +86,7 @@ public final class SegmentRebuilder {
     private void rebuildShard() throws IOException, VerificationException {
         directories.forEach(this::readSegmentStarts);
         try {
-            for (long number = 0; ; number++) {
+            for (long number = findFirstNumber(); ; number++) {
                 List<RangeFile> files = selectFiles(number);
                 if (isUncertified(files)) {
                     return;
@@ -94,6 +98,22 @@ public final class SegmentRebuilder {
                 segment.close();
             }
         }
+    }
+
+    /** Members delete expired ranges at different times, so this is the lowest that enough of them still have. */
+    private long findFirstNumber() throws IOException {
+        SortedSet<Long> numbers = new TreeSet<>();
+        for (CodedDirectory directory : directories) {
+            numbers.add(directory.findFirstNumber());
+        }
+        for (long number : numbers) {
+            List<RangeFile> files = selectFiles(number);
+            if (!files.isEmpty()
+                    && files.size() >= files.getFirst().getCustody().code().dataCount()) {
+                return number;
+            }
+        }
+        return numbers.first();
     }
 
     /** Members write their pending files at different times, so too few of those are no loss. */
@@ -144,7 +164,12 @@ public final class SegmentRebuilder {
         Custody custody = files.getFirst().getCustody();
         ContentReader content = new ContentReader((run, decoder) -> collectCells(files, run, decoder));
         RangeStart start = content.readStart(custody);
-        if (!start.equals(RangeStart.of(state))) {
+        if (!hasStarted && start.parent().height() > 0) {
+            // The signed headers of the range follow this parent, and so prove it.
+            state = LedgerState.resume(chain, start.parent(), start.frontier(), start.state());
+        }
+        hasStarted = true;
+        if (!start.parent().origin().equals(origin) || !start.equals(RangeStart.of(state))) {
             throw new VerificationException(custody.range() + " does not start with the state of the log");
         }
         RangeHeaders headers = selectHeaders(files);
@@ -163,6 +188,11 @@ public final class SegmentRebuilder {
     }
 
     private void appendBlock(Block block, @Nullable CertifiedHeader checkpoint) throws IOException {
+        if (segmentStart == null && segment == null && block.header().height() > 1) {
+            // A segment cannot start before a checkpoint.
+            segmentStart = checkpoint == null ? null : state.toSnapshot(checkpoint.signatures());
+            return;
+        }
         if (segment == null) {
             segment = new SegmentWriter(output, origin, segmentStart);
         }
@@ -203,7 +233,7 @@ public final class SegmentRebuilder {
                 remaining.hasNext() && decoder.countMissingFragments() > 0; ) {
             RangeFile file = remaining.next();
             try {
-                decoder.addCells(file.summary().fragmentIndex(), file.readCells(run));
+                decoder.addCells(file.readCells(run));
             } catch (IOException | FormatException | VerificationException _) {
                 // CodedDirectory.verifyHeaders names the file.
             }

@@ -19,9 +19,10 @@ final class StripeDecoder {
         this.run = run;
     }
 
-    void addCells(int fragmentIndex, Cells cells) throws VerificationException {
-        cells.verify(run, fragmentIndex);
-        cellsByFragment.put(fragmentIndex, cells);
+    /** Returns false if it has that fragment already. */
+    boolean addCells(Cells cells) throws VerificationException {
+        cells.verify(run);
+        return cellsByFragment.putIfAbsent(cells.fragmentIndex(), cells) == null;
     }
 
     int countMissingFragments() {

@@ -30,6 +30,7 @@ import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.storage.SegmentReader;
 import org.balvane.auditlog.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
@@ -163,13 +164,20 @@ class CodedHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "are pruned from this node")
-    void membersThatHavePrunedARangeStillSignForIt() throws Exception {
+    @ExpectedFailure(message = "does not hold height 1")
+    void membersThatHaveExpiredARangeStillSignForIt() throws Exception {
         shard.runRound();
         for (int member : List.of(5, 6)) {
-            DataDirectory data = DataDirectory.open(shard.getDirectory(member));
-            data.prune(
-                    Objects.requireNonNull(data.listSealedSegments().getFirst().range()), "archive");
+            SegmentRange first = Objects.requireNonNull(DataDirectory.open(shard.getDirectory(member))
+                    .listSealedSegments()
+                    .getFirst()
+                    .range());
+            shard.stopNode(member);
+            Files.createFile(shard.getDirectory(member)
+                    .resolve("segments")
+                    .resolve("%012d-%012d-%015d-%015d.expired"
+                            .formatted(first.firstHeight(), first.lastHeight(), first.firstIndex(), first.endIndex())));
+            shard.startNode(member, false);
         }
         shard.setPolicy(RANGE_BYTES);
         shard.certifyAll();
@@ -304,7 +312,8 @@ class CodedHistoryTest {
 
         assertCodedBlocksRebuildOffline(List.of(0, 1, 2, 3, 4));
         assertThat(new CodedDirectory(shard.getDirectory(2)).verifyHeaders(configurations, 0))
-                .isEqualTo(new CodedDirectory.Verdict(shard.getCoded().lastHeight(), null));
+                .isEqualTo(new CodedDirectory.Verdict(
+                        chain.getState(0).getHeader(), shard.getCoded().lastHeight(), null));
         assertThat(new CodedDirectory(shard.getDirectory(0))
                         .verifyHeaders(configurations, 0)
                         .problem())

@@ -6,12 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.history.CodeParameters;
+import org.balvane.auditlog.format.history.FragmentAssignment;
+import org.balvane.auditlog.format.index.Postings;
+import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.LogStore;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,9 +30,9 @@ class StoredSizeTest {
 
     /** At 40 blocks a second, 312 entries per block are 12,500 a second. Each member has one bundle per block, if there are enough entries. */
     @ParameterizedTest
-    @CsvSource({"1024, 312, 4.0", "1024, 25, 4.4", "135, 312, 7.8"})
-    void allMembersTogetherStoreAFewBytesPerEntryByte(int entryBytes, int entriesPerBlock, double maxRatio)
-            throws Exception {
+    @CsvSource({"1024, 312, 4.0, 4.0", "1024, 25, 4.4, 5.1", "135, 312, 7.8, 12.3"})
+    void allMembersTogetherStoreAFewBytesPerEntryByte(
+            int entryBytes, int entriesPerBlock, double maxRatio, double maxIndexedRatio) throws Exception {
         try (TestShard shard = new TestShard(directory, MEMBER_COUNT)) {
             TestChain chain = shard.chain;
             int bundleCount = Math.min(MEMBER_COUNT, entriesPerBlock);
@@ -49,9 +52,14 @@ class StoredSizeTest {
             shard.segmentBytes = LogStore.DEFAULT_SEGMENT_BYTES;
             TestNode node = shard.startNode(0, false);
             node.storeBlocks();
+            node.store.setPosition(0);
 
             node.coder.codeOwnCopy(
-                    new RangeWriter.Target(0, 0, CodeParameters.of(shard.cluster.chain.getNewest()), 0),
+                    new RangeWriter.Target(
+                            0,
+                            0,
+                            FragmentAssignment.compute(shard.cluster.chain).getCode(),
+                            0),
                     1,
                     chain.getHeight(),
                     chain.getState());
@@ -59,10 +67,25 @@ class StoredSizeTest {
             double ratio = (double) MEMBER_COUNT
                     * Files.size(node.store.getLayout().getTemporaryFile())
                     / (chain.getState().getHeader().treeSize() * entryBytes);
+            double indexedRatio = ratio + MEMBER_COUNT * measureIndexBytesPerEntry(node) / entryBytes;
             System.out.printf(
-                    "%d entries of %d bytes per block: %.2f bytes per entry byte%n",
-                    entriesPerBlock, entryBytes, ratio);
+                    "%d entries of %d bytes per block: %.2f bytes per entry byte, and %.2f with the lookup index%n",
+                    entriesPerBlock, entryBytes, ratio, indexedRatio);
+            assertThat(indexedRatio).isLessThan(maxIndexedRatio);
             assertThat(ratio).isBetween(45.0 / 17, maxRatio);
+        }
+    }
+
+    /** Counts the postings and their tree. A merged run's header is negligible. */
+    private static double measureIndexBytesPerEntry(TestNode node) throws Exception {
+        try (LookupIndex index = new LookupIndex(node.directory, node.log.getHistory(), () -> 0, System::nanoTime)) {
+            index.start();
+            while (index.listRuns(0, 1, 1).isEmpty()) {
+                Thread.sleep(10);
+            }
+            RunHeader run = index.listRuns(0, 1, 1).getFirst();
+            return (run.postingCount() * Postings.POSTING_BYTES + 2.0 * run.getPageCount() * Hash.LENGTH)
+                    / run.id().getEntryCount();
         }
     }
 

@@ -17,6 +17,7 @@ import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,13 @@ final class TestNode implements CustodyHost, Closeable {
     /** Changes the body of each response; null withholds it. */
     Function<Bytes, @Nullable Bytes> lie = body -> body;
 
+    /** No test fills the gap below a snapshot, so such a node cannot code the next range. */
+    boolean awaitsBackfill;
+
     private final TestShard shard;
     private final PeerGatherer gatherer = new PeerGatherer(this);
     private final CustodyServer server;
-    private final CustodyVoter voter;
+
     private final Custodian custodian;
 
     TestNode(TestShard shard, int member, Path directory, boolean keepsFullCopies) throws IOException {
@@ -56,15 +60,22 @@ final class TestNode implements CustodyHost, Closeable {
             }
         });
         server = new CustodyServer(store, this);
-        voter = new CustodyVoter(this, member);
+
         PeerSource peers = new PeerSource(store, gatherer);
         coder = new RangeCoder(log.getHistory(), store, peers);
-        custodian = new Custodian(log, store, peers, voter, keepsFullCopies);
+        custodian = new Custodian(log, store, peers, this, keepsFullCopies);
         log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
     }
 
     boolean runStep() throws Exception {
-        return custodian.runStep(shard.chain.getState());
+        try {
+            return custodian.runStep(shard.chain.getState());
+        } catch (HistoryUnavailableException e) {
+            if (awaitsBackfill) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /** Stores the blocks that this node lacks. Members store checkpoints at different heights, and all store the newest. */
@@ -106,7 +117,7 @@ final class TestNode implements CustodyHost, Closeable {
         for (int recipient : recipients) {
             TestNode peer = shard.getNode(recipient);
             switch (CustodyMessage.CODEC.decode(encoded)) {
-                case CustodyMessage.Vote vote -> peer.voter.addVote(member, vote);
+                case CustodyMessage.Vote vote -> peer.custodian.addVote(member, vote);
                 case CustodyMessage.Request request -> peer.serve(member, request);
                 case CustodyMessage.Response(long id, Bytes body) -> {
                     Bytes sent = lie.apply(body);

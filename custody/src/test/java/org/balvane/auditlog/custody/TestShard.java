@@ -2,6 +2,7 @@ package org.balvane.auditlog.custody;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
@@ -18,6 +19,7 @@ import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeSeries;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.ledger.TestReports;
 import org.balvane.auditlog.storage.LogStore;
@@ -64,7 +66,7 @@ final class TestShard implements Closeable {
     /** Restarts a node on an empty disk, from the newest snapshot. */
     TestNode wipeNode(int member) throws IOException {
         stopNode(member);
-        new TemporaryDirectory(getDirectory(member)).close();
+        new TemporaryDirectory(Files.createDirectories(getDirectory(member))).close();
         TestNode node = startNode(member, false);
         node.log.installSnapshot(getSnapshot(chain.getHeight()), () -> {});
         node.awaitWrites();
@@ -110,8 +112,24 @@ final class TestShard implements Closeable {
         new TestReports(cluster, chain).appendWindows(windowCount, MemberSet.EMPTY);
     }
 
-    /** Runs every node until it waits, and logs the first admissible record. Returns whether there was one. */
+    /** Closes windows of 2 s from the clock {@code firstMillis} on. */
+    void appendWindowsAt(long firstMillis, int windowCount) {
+        TestReports reports = new TestReports(cluster, chain);
+        for (int window = 0; window < windowCount; window++) {
+            long clockMillis = firstMillis + window * LedgerState.WINDOW_MILLIS;
+            chain.appendRecords(IntStream.of(chain.getVoters().toArray())
+                    .mapToObj(observer -> reports.sign(observer, MemberSet.EMPTY, false, clockMillis))
+                    .toList());
+        }
+    }
+
+    /** Runs every node until it waits, and logs the admissible records. Returns whether there was one. */
     boolean runRound() throws Exception {
+        runNodes();
+        return logSubmittedRecord();
+    }
+
+    void runNodes() throws Exception {
         for (int pass = 0; pass < 2; pass++) {
             for (TestNode node : nodes.values()) {
                 node.storeBlocks();
@@ -119,15 +137,17 @@ final class TestShard implements Closeable {
                 while (node.runStep()) {}
             }
         }
-        return logSubmittedRecord();
     }
 
     boolean logSubmittedRecord() {
-        Optional<ControlRecord> record =
-                submittedRecords.stream().filter(chain.getState()::isAdmissible).findFirst();
+        long height = chain.getHeight();
+        for (ControlRecord record : submittedRecords) {
+            if (chain.getState().isAdmissible(record)) {
+                chain.appendRecords(List.of(record));
+            }
+        }
         submittedRecords.clear();
-        record.ifPresent(admissible -> chain.appendRecords(List.of(admissible)));
-        return record.isPresent();
+        return chain.getHeight() > height;
     }
 
     /** Lets the policy's period pass, and certifies all that the running nodes can. */

@@ -11,7 +11,8 @@ public sealed interface ControlRecord extends Encodable
                 LedgerUpgrade,
                 Revocation,
                 CustodyCertificate,
-                IndexCertificate,
+                ExpiryCertificate,
+                CustodyClaim,
                 PendingConfiguration,
                 Readiness {
     TaggedCodec<ControlRecord> CODEC = new TaggedCodec<ControlRecord>("control record")
@@ -25,7 +26,8 @@ public sealed interface ControlRecord extends Encodable
             .register(7, ClientRevocation.class, ClientRevocation::readFrom)
             .register(8, CertificateRevocation.class, CertificateRevocation::readFrom)
             .register(9, CustodyCertificate.class, CustodyCertificate::readFrom)
-            .register(10, IndexCertificate.class, IndexCertificate::readFrom)
+            .register(10, ExpiryCertificate.class, ExpiryCertificate::readFrom)
+            .register(18, CustodyClaim.class, CustodyClaim::readFrom)
             .register(14, PendingConfiguration.class, PendingConfiguration::readFrom)
             .register(15, Readiness.class, Readiness::readFrom);
 }

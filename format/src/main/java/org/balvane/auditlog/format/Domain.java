@@ -22,7 +22,8 @@ public enum Domain {
     LOTTERY_TICKET(14),
     CERTIFICATE_REVOCATION(15),
     CUSTODY(16),
-    RANGE_INDEX(17),
+    RANGE_EXPIRY(17),
+    CUSTODY_CLAIM(26),
     READINESS(21);
 
     public static final int FORMAT_VERSION = 1;

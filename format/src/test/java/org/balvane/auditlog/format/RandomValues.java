@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.format.index.RunId;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,9 @@ public final class RandomValues {
                                 random.nextLong(1L << 37),
                                 create(PublicKey.class),
                                 create(Signature.class))),
+                Map.entry(
+                        RunId.class,
+                        () -> RunId.findEnclosing(random.nextInt(RunId.MAX_LEVEL + 1), random.nextLong(1L << 40))),
                 Map.entry(Bundle.class, this::createBundle),
                 Map.entry(Block.class, this::createBlock));
     }

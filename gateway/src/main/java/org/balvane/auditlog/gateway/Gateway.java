@@ -15,6 +15,7 @@ import org.balvane.auditlog.client.ClientRuntime;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.gateway.http.AccessLog;
 import org.balvane.auditlog.gateway.http.AccountingPage;
 import org.balvane.auditlog.gateway.http.AgentIndex;
@@ -80,7 +81,7 @@ public final class Gateway {
         AuditLogClient spoolClient = AuditLogClient.open(files.client(), options, runtime);
         var _ = client.prepareAppends();
         // Loads the native compressor, for which the first requests would otherwise wait.
-        var _ = files.sealing().apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")));
+        var _ = files.sealEntry(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")), EntryClass.UNDECLARED);
         StoredConfigurations configurations = new StoredConfigurations(
                 files.getDataDirectory().resolve("configurations"), List.of(client, spoolClient));
         ReceiptStore receipts = new ReceiptStore(database, configurations, supervisor);

@@ -7,13 +7,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.gateway.http.Callers;
 import org.balvane.auditlog.transport.Sockets;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +64,9 @@ public record GatewayFiles(
                 settings.syslog().port() == 0 ? null : ServerTls.createForSyslog(file, settings.tls()));
     }
 
-    /** Returns the function that gives an entry the form that a spool takes. */
-    public UnaryOperator<Entry> sealing() {
-        return sealer == null ? GatewayFiles::checkPlaintext : sealer::sealForSpool;
+    /** Returns the form of {@code entry} that a spool takes. */
+    public Entry sealEntry(Entry entry, EntryClass entryClass) {
+        return sealer == null ? checkPlaintext(entry) : sealer.sealForSpool(entry, entryClass, null);
     }
 
     public Path getDataDirectory() {

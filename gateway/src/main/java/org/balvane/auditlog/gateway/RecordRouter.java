@@ -17,9 +17,11 @@ import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
@@ -43,9 +45,27 @@ public record RecordRouter(
      * @param keys distinct: those of {@code keyPointer} or else the sender's, then the patients. It may be empty
      * @param senderKey the first key that {@code keyPointer} selects, or else the sender's, or null
      * @param references what is stored under some of {@code keys} instead of {@code content}
+     * @param isEvent whether it is a well-formed event, and {@code keys} has all its patients
      */
     public record Part(
-            AuditEvent content, List<Bytes> keys, @Nullable Bytes senderKey, Map<Bytes, Bytes> references) {
+            AuditEvent content,
+            List<Bytes> keys,
+            @Nullable Bytes senderKey,
+            Map<Bytes, Bytes> references,
+            boolean isEvent) {
+        /** Returns the class of this part's {@code entry}, which is not sliced, and has a copy under each of {@code keys}. */
+        public EntryClass classifyEntry(Entry entry, Bytes sourceKey) {
+            if (isEvent) {
+                // A lookup follows no reference, so it must read the event that has one.
+                return references.isEmpty() || references.containsKey(entry.key())
+                        ? EntryClass.classifyEvent(entry.key())
+                        : EntryClass.UNDECLARED;
+            }
+            return entry.key().equals(sourceKey)
+                    ? EntryClass.classifySourceRecord(entry)
+                    : EntryClass.classifyRecord(entry);
+        }
+
         /** Returns the length of the data under all keys. */
         public long computeStoredLength() {
             return keys.stream()
@@ -96,7 +116,11 @@ public record RecordRouter(
                     && extraction.isSplittable()
                     && parts.size() < extraction.events().size();
             parts.add(new Part(
-                    content, distinctKeys, firstKey, isEvent ? createReferences(content, distinctKeys) : Map.of()));
+                    content,
+                    distinctKeys,
+                    firstKey,
+                    isEvent ? createReferences(content, distinctKeys) : Map.of(),
+                    isEvent && missingKeys.isEmpty()));
         }
         if (!unusedKeys.isEmpty()) {
             missingKeys.add(

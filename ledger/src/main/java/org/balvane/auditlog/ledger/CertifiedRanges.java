@@ -1,94 +1,132 @@
 package org.balvane.auditlog.ledger;
 
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.CustodyCertificate;
+import org.balvane.auditlog.format.CustodyClaim;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.IndexCertificate;
+import org.balvane.auditlog.format.ExpiryCertificate;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
+import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ranges of old history that a shard has certified. Its size is logarithmic in their number.
  *
- * @param indexed the ranges with an {@link IndexCertificate}
  * @param coded the ranges with a {@link CustodyCertificate}
- * @param holders the signers of the newest custody certificate, which covers all coded ranges, less those replaced since
+ * @param holders the members that have signed for all coded ranges since the newest certificate or pending change, less those that left
+ * @param expired the first coded ranges, which an {@link ExpiryCertificate} covers
  */
-public record CertifiedRanges(RangeSeries indexed, RangeSeries coded, MemberSet holders) implements Encodable {
-    static final CertifiedRanges EMPTY = new CertifiedRanges(RangeSeries.EMPTY, RangeSeries.EMPTY, MemberSet.EMPTY);
+public record CertifiedRanges(RangeSeries coded, MemberSet holders, Prefix expired) implements Encodable {
+    static final CertifiedRanges EMPTY = new CertifiedRanges(RangeSeries.EMPTY, MemberSet.EMPTY, Prefix.EMPTY);
+
+    /** The first {@code rangeCount} ranges, which end at {@code lastHeight} and {@code endIndex}. */
+    public record Prefix(long rangeCount, long lastHeight, long endIndex) {
+        public static final Prefix EMPTY = new Prefix(0, 0, 0);
+    }
 
     static CertifiedRanges readFrom(Decoder decoder) {
         return new CertifiedRanges(
-                RangeSeries.readFrom(decoder), RangeSeries.readFrom(decoder), MemberSet.readFrom(decoder));
+                RangeSeries.readFrom(decoder),
+                MemberSet.readFrom(decoder),
+                new Prefix(decoder.readU64(), decoder.readU64(), decoder.readU64()));
     }
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.write(indexed).write(coded).write(holders);
+        encoder.write(coded)
+                .write(holders)
+                .writeI64(expired.rangeCount())
+                .writeI64(expired.lastHeight())
+                .writeI64(expired.endIndex());
     }
 
     @Nullable
-    String findViolation(IndexCertificate certificate, Configuration configuration) {
-        return findOrderViolation(indexed, certificate.range(), certificate.epoch(), configuration);
-    }
-
-    @Nullable
-    String findViolation(CustodyCertificate certificate, Configuration configuration, long timeMillis) {
+    String findViolation(CustodyCertificate certificate, ConfigurationChain chain, long timeMillis) {
+        Configuration configuration = chain.getNewest();
         Custody custody = certificate.custody();
+        RangeDescriptor range = custody.range();
         HistoryPolicy policy = HistoryPolicy.find(configuration);
-        if (policy == null || !policy.isDue(custody.range().timeMillis(), timeMillis)) {
-            return "the policy " + policy + " does not allow coding " + custody.range() + " at log time " + timeMillis;
+        if (policy == null || !policy.isDue(range.timeMillis(), timeMillis)) {
+            return "the policy " + policy + " does not allow coding " + range + " at log time " + timeMillis;
         }
-        if (!custody.code().equals(CodeParameters.of(configuration))) {
-            return custody.range() + " has " + custody.code() + "; expected " + CodeParameters.of(configuration);
+        if (custody.epoch() != configuration.epoch() || !coded.isContinuedBy(range)) {
+            return "a certificate is of " + range + " from index " + range.firstIndex() + " in epoch " + custody.epoch()
+                    + "; expected range " + coded.getCount() + " from height " + (coded.lastHeight() + 1)
+                    + " and index " + coded.endIndex() + " in epoch " + configuration.epoch();
+        }
+        CodeParameters code = FragmentAssignment.compute(chain).getCode();
+        if (!custody.code().equals(code)) {
+            return range + " has " + custody.code() + "; expected " + code;
         }
         int signerCount = certificate.signatures().signers().size();
         int requiredCount = CodeParameters.getRequiredHolderCount(configuration);
         return signerCount < requiredCount
-                ? custody.range() + " has " + signerCount + " holders; expected at least " + requiredCount
-                : findOrderViolation(coded, custody.range(), custody.epoch(), configuration);
+                ? range + " has " + signerCount + " holders; expected at least " + requiredCount
+                : null;
     }
 
-    CertifiedRanges withCertificate(IndexCertificate certificate) {
-        return new CertifiedRanges(indexed.append(certificate.range(), certificate.range()), coded, holders);
+    /** The newest coded range never expires, since the proofs of all later entries start from it. */
+    @Nullable
+    String findViolation(ExpiryCertificate certificate, Configuration configuration, long timeMillis) {
+        RangeDescriptor range = certificate.range();
+        RetentionPolicy policy = RetentionPolicy.find(configuration);
+        if (policy == null
+                || policy.retentionMillis() == null
+                || range.timeMillis() >= policy.computeCutoffMillis(timeMillis)) {
+            return "the policy " + policy + " does not allow the expiry of " + range + " at log time " + timeMillis;
+        }
+        return certificate.epoch() == configuration.epoch()
+                        && range.number() >= expired.rangeCount()
+                        && range.number() + 1 < coded.getCount()
+                ? null
+                : "an expiry is of " + range + " in epoch " + certificate.epoch() + "; expected a range from "
+                        + expired.rangeCount() + " to " + (coded.getCount() - 2) + " in epoch " + configuration.epoch();
+    }
+
+    /** {@code next} is the pending configuration. */
+    @Nullable
+    String findViolation(CustodyClaim claim, Configuration next) {
+        return claim.epoch() == next.epoch()
+                        && next.isVoter(claim.member())
+                        && !holders.contains(claim.member())
+                        && claim.rangeCount() == coded.getCount()
+                        && claim.rangeCount() > 0
+                ? null
+                : "member " + claim.member() + " claims " + claim.rangeCount() + " ranges for epoch " + claim.epoch()
+                        + "; expected " + coded.getCount() + ", and a voter of epoch " + next.epoch()
+                        + " that is no holder";
+    }
+
+    /** Returns why the voters of {@code next}, which follows {@code chain}, hold too little of the coded history, or null. */
+    @Nullable
+    String findChangeViolation(ConfigurationChain chain, Configuration next, boolean needsMargin) {
+        return coded.getCount() == 0
+                ? null
+                : FragmentAssignment.compute(chain).computeSuccessor(next).findShortage(holders, needsMargin);
     }
 
     CertifiedRanges withCertificate(CustodyCertificate certificate) {
         Custody custody = certificate.custody();
         return new CertifiedRanges(
-                indexed,
-                coded.append(custody.range(), custody),
-                certificate.signatures().signers());
+                coded.append(custody.range(), custody), certificate.signatures().signers(), expired);
     }
 
-    /** Returns why the voters of {@code next} hold too little of the coded history, or null. */
-    @Nullable
-    String findChangeViolation(Configuration next) {
-        MemberSet remaining = holders.intersect(next.getVoters());
-        int requiredCount = CodeParameters.getRequiredHolderCount(next);
-        return coded.getCount() == 0 || remaining.size() >= requiredCount
-                ? null
-                : "of the next voters, only " + remaining + " hold their fragments of the coded history; expected "
-                        + requiredCount;
+    CertifiedRanges withCertificate(ExpiryCertificate certificate) {
+        RangeDescriptor range = certificate.range();
+        return new CertifiedRanges(
+                coded, holders, new Prefix(range.number() + 1, range.lastHeight(), range.endIndex()));
     }
 
-    CertifiedRanges withoutHolder(int member) {
-        return new CertifiedRanges(indexed, coded, holders.without(member));
-    }
-
-    private static @Nullable String findOrderViolation(
-            RangeSeries series, RangeDescriptor range, int epoch, Configuration configuration) {
-        return epoch == configuration.epoch() && series.isContinuedBy(range)
-                ? null
-                : "a certificate is of " + range + " from index " + range.firstIndex() + " in epoch " + epoch
-                        + "; expected range " + series.getCount() + " from height " + (series.lastHeight() + 1)
-                        + " and index " + series.endIndex() + " in epoch " + configuration.epoch();
+    CertifiedRanges withHolders(MemberSet newHolders) {
+        return new CertifiedRanges(coded, newHolders, expired);
     }
 }

@@ -79,19 +79,36 @@ public final class LedgerState {
         Origin origin = genesis.getOrigin(shard);
         BlockHeader header = snapshot.header();
         snapshot.certified().verify(configurations.findCommittee(origin, header.epoch()));
-        MerkleFrontier frontier = snapshot.frontier();
+        return decodeState(configurations, header, snapshot.frontier(), snapshot.state());
+    }
+
+    /** Returns the state after {@code header}, which the caller has verified. {@code chain} may have later epochs. */
+    public static LedgerState resume(ConfigurationChain chain, BlockHeader header, MerkleFrontier frontier, Bytes state)
+            throws VerificationException {
+        int epoch = header.epoch() + (header.handover() == Handover.CONFIGURATION ? 1 : 0);
+        if (epoch > chain.getEpoch()) {
+            throw new VerificationException(
+                    "the state at height " + header.height() + " is of the unknown epoch " + epoch);
+        }
+        return decodeState(removeSuccessors(chain).extendAll(chain.exportSuccessors(epoch)), header, frontier, state);
+    }
+
+    private static LedgerState decodeState(
+            ConfigurationChain configurations, BlockHeader header, MerkleFrontier frontier, Bytes state)
+            throws VerificationException {
         if (frontier.size() != header.treeSize()
                 || !frontier.computeRoot().equals(header.summary().treeRoot())) {
             throw new VerificationException(
                     "the snapshot's frontier does not match the tree root at height " + header.height());
         }
         try {
-            List<Section> sections = Section.decodeAll(snapshot.state());
+            List<Section> sections = Section.decodeAll(state);
             if (!Section.hashAll(sections).equals(header.summary().stateHash())) {
                 throw new VerificationException(
                         "the snapshot's state does not match the state hash at height " + header.height());
             }
-            return new LedgerState(header, frontier, StateContents.fromSections(origin, configurations, sections));
+            return new LedgerState(
+                    header, frontier, StateContents.fromSections(header.origin(), configurations, sections));
         } catch (FormatException e) {
             throw new VerificationException("the snapshot's state is malformed: " + e.getMessage(), e);
         }

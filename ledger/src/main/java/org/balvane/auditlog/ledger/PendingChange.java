@@ -50,11 +50,15 @@ record PendingChange(SignedConfiguration successor, long window, Section section
                 : "member " + readiness.member() + " is no learner of epoch " + readiness.epoch();
     }
 
+    boolean isOverdue(ScoringWindows windows) {
+        return windows.openWindow() >= window + LEARNER_TIMEOUT_WINDOW_COUNT;
+    }
+
     /** Returns why the successor cannot activate yet, or null. Only a recovered node reports, so an observer has an intact disk. */
     @Nullable
     String findDelay(Configuration current, ScoringWindows windows) {
         MemberSet absentLearners = getLearners(current).subtract(windows.getObservers());
-        if (!absentLearners.isEmpty() && windows.openWindow() < window + LEARNER_TIMEOUT_WINDOW_COUNT) {
+        if (!absentLearners.isEmpty() && !isOverdue(windows)) {
             return "members " + absentLearners + " have not caught up";
         }
         MemberSet activeVoters = getNext().getVoters().intersect(windows.getObservers());

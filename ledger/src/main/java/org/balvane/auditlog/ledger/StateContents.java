@@ -15,13 +15,14 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.CustodyCertificate;
+import org.balvane.auditlog.format.CustodyClaim;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.ExpiryCertificate;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.IndexCertificate;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.LedgerUpgrade;
@@ -203,13 +204,14 @@ record StateContents(
                                 + ", which cannot revoke the certificates of operators and nodes";
             case CustodyCertificate certificate ->
                 ranges.findViolation(
+                        certificate, configurations, reputation.windows().timeMillis());
+            case ExpiryCertificate certificate ->
+                ranges.findViolation(
                         certificate,
                         configurations.getNewest(),
                         reputation.windows().timeMillis());
-            case IndexCertificate certificate ->
-                hasRanges()
-                        ? ranges.findViolation(certificate, configurations.getNewest())
-                        : "ledger version " + version + " has no index certificates";
+            case CustodyClaim claim ->
+                pending == null ? "no configuration is pending" : ranges.findViolation(claim, pending.getNext());
         };
     }
 
@@ -248,7 +250,14 @@ record StateContents(
                                 anchor.certified().checkpoint().origin().shard());
             case LedgerUpgrade upgrade -> upgrade.verify(committee);
             case CustodyCertificate certificate -> certificate.verify(committee);
-            case IndexCertificate certificate -> certificate.verify(committee);
+            case ExpiryCertificate certificate -> certificate.verify(committee);
+            case CustodyClaim claim -> {
+                if (pending == null
+                        || !claim.isAuthentic(new Committee(origin, pending.getNext(), committee.verifier()))) {
+                    throw new VerificationException(
+                            "the custody claim of member " + claim.member() + " has an invalid signature");
+                }
+            }
             case Revocation revocation -> {
                 if (!revocation.isAuthentic(committee)) {
                     throw new VerificationException(
@@ -272,7 +281,9 @@ record StateContents(
                 withReputation(reputation.updateMember(evidence.getAccused(), MemberReputation::withBan));
             case SignedConfiguration signed -> withConfigurations(configurations.extend(signed));
             case PendingConfiguration announced ->
-                withPending(PendingChange.create(announced.successor(), getOpenWindow()));
+                // A certificate may be a period old, so only later signatures count for the change.
+                withRanges(ranges.withHolders(MemberSet.EMPTY))
+                        .withPending(PendingChange.create(announced.successor(), getOpenWindow()));
             case Readiness readiness -> withReputation(reputation.withReadiness(readiness));
             case Anchor anchor ->
                 new StateContents(
@@ -289,7 +300,9 @@ record StateContents(
                         pending);
             case LedgerUpgrade upgrade -> withVersion(upgrade.version());
             case CustodyCertificate certificate -> withRanges(ranges.withCertificate(certificate));
-            case IndexCertificate certificate -> withRanges(ranges.withCertificate(certificate));
+            case ExpiryCertificate certificate -> withRanges(ranges.withCertificate(certificate));
+            case CustodyClaim claim ->
+                withRanges(ranges.withHolders(ranges.holders().with(claim.member())));
             case ClientRevocation revocation ->
                 withClients(clients.withRevocation(revocation.client(), configurations.getEpoch()));
             case CertificateRevocation revocation -> withCutoffs(cutoffs.withRevocation(revocation));
@@ -491,7 +504,8 @@ record StateContents(
         for (int member = 0; member < previous.getSlotCount(); member++) {
             // A learner that takes a retired number may be a holder already.
             if (previous.isVoter(member) && (!next.isVoter(member) || isReplaced(member, previous, next))) {
-                updatedRanges = updatedRanges.withoutHolder(member);
+                updatedRanges =
+                        updatedRanges.withHolders(updatedRanges.holders().without(member));
             }
             if (isReplaced(member, previous, next)) {
                 updated = updated.updateMember(member, _ -> MemberReputation.INITIAL);
@@ -544,7 +558,9 @@ record StateContents(
             return "another configuration of epoch " + pending.getNext().epoch() + " is pending";
         }
         String delay = pending.findDelay(configurations.getNewest(), reputation.windows());
-        return delay == null ? ranges.findChangeViolation(next) : delay;
+        return delay == null
+                ? ranges.findChangeViolation(configurations, next, !pending.isOverdue(reputation.windows()))
+                : delay;
     }
 
     private @Nullable String findPendingViolation(Configuration next) {

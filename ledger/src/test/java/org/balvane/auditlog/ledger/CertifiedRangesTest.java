@@ -10,11 +10,12 @@ import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.HistoryPolicy;
-import org.balvane.auditlog.format.history.RangeSeries;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,14 +47,60 @@ class CertifiedRangesTest {
     }
 
     @Test
-    void custodyNeedsAPolicyAndAnIndexDoesNot() {
+    void custodyNeedsAPolicy() {
         Custody custody = createDueCustody(4, Map.of("other", 1L));
+
         assertThat(findViolation(certificates.signCustody(custody, 4))).contains("does not allow");
+    }
 
-        chain.appendRecords(List.of(certificates.signIndex(custody.range(), 3)));
+    @Test
+    void anExpiryNeedsARetentionThatHasEndedAndNoHold() {
+        Custody first = createDueCustody(4, POLICY);
+        chain.appendRecords(List.of(certificates.signCustody(first, 4)));
+        Custody second = certificates.createCustody(chain.getHeight());
+        appendWindows(2);
+        chain.appendRecords(List.of(certificates.signCustody(second, 4)));
+        long ageMillis = chain.getState().getHeader().summary().timeMillis()
+                - first.range().timeMillis();
 
-        assertThat(chain.getState().getRanges().indexed().endIndex()).isEqualTo(5);
-        assertThat(chain.getState().getRanges().coded()).isEqualTo(RangeSeries.EMPTY);
+        for (Map<String, Long> settings : List.of(
+                POLICY,
+                Map.of("hold_case", Long.MAX_VALUE >> 1),
+                Map.of("retention_millis", ageMillis),
+                Map.of("retention_millis", 1L, "hold_case", first.range().timeMillis()))) {
+            chain.appendRecords(List.of(chain.signSettings(settings)));
+            assertThat(findViolation(certificates.signExpiry(first.range(), 4))).contains("does not allow");
+        }
+
+        chain.appendRecords(List.of(chain.signSettings(
+                Map.of("retention_millis", 1L, "hold_case", second.range().timeMillis() + 1))));
+        assertThat(findViolation(certificates.signExpiry(second.range(), 4))).contains("expected a range from 0 to 0");
+        assertThat(chain.getState().isAuthentic(certificates.signExpiry(first.range(), 2)))
+                .isFalse();
+        chain.appendRecords(List.of(certificates.signExpiry(first.range(), 3)));
+        assertThat(chain.getState().getRanges().expired())
+                .isEqualTo(new CertifiedRanges.Prefix(1, first.range().lastHeight(), 5));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 1, '', 4", "5, 0, 4, 4", "6, 1, '', 5", "7, 1, 0, 6", "45, 0, 0, 38", "45, 1, '', 40"})
+    void aChangeOfTheVotersWaitsForFreshClaimsOfEnoughHolders(
+            int memberCount, int addedCount, String removed, int holderCount) {
+        Custody custody = createDueCustody(memberCount, POLICY);
+        chain.appendRecords(List.of(certificates.signCustody(custody, memberCount)));
+        SignedConfiguration change = chain.signMemberChange(
+                addedCount, removed.isEmpty() ? MemberSet.EMPTY : MemberSet.of(Integer.parseInt(removed)));
+        chain.appendRecords(List.of(new PendingConfiguration(change)));
+        appendWindows(1);
+        chain.getState().getLearners().forEach(learner -> chain.appendRecords(List.of(chain.signReadiness(learner))));
+        int[] voters = change.configuration().getVoters().toArray();
+
+        for (int position = 1; position <= holderCount; position++) {
+            assertThat(findViolation(change)).contains("distinct fragments", "expected " + holderCount);
+            certificates.appendClaims(voters[voters.length - position]);
+        }
+
+        assertThat(findViolation(change)).isNull();
     }
 
     @Test

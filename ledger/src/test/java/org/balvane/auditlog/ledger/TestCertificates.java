@@ -1,13 +1,15 @@
 package org.balvane.auditlog.ledger;
 
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.CustodyCertificate;
+import org.balvane.auditlog.format.CustodyClaim;
+import org.balvane.auditlog.format.ExpiryCertificate;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.IndexCertificate;
 import org.balvane.auditlog.format.TestCluster;
-import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
 
@@ -27,18 +29,37 @@ public record TestCertificates(TestCluster cluster, TestChain chain) {
                 last.summary().timeMillis(),
                 last.computeHash(),
                 Hash.ZERO);
-        return new Custody(range, configuration.epoch(), CodeParameters.of(configuration), 1, Hash.ZERO);
+        return new Custody(
+                range,
+                configuration.epoch(),
+                FragmentAssignment.compute(chain.getState().getConfigurations()).getCode(),
+                1,
+                Hash.ZERO);
     }
 
     public CustodyCertificate signCustody(Custody custody, int signerCount) {
         return new CustodyCertificate(custody, cluster.sign(custody.getSignedMessage(chain.getOrigin()), signerCount));
     }
 
-    public IndexCertificate signIndex(RangeDescriptor range, int signerCount) {
+    public ExpiryCertificate signExpiry(RangeDescriptor range, int signerCount) {
         int epoch = chain.getState().getConfigurations().getEpoch();
-        return new IndexCertificate(
+        return new ExpiryCertificate(
                 range,
                 epoch,
-                cluster.sign(IndexCertificate.getSignedMessage(chain.getOrigin(), range, epoch), signerCount));
+                cluster.sign(ExpiryCertificate.getSignedMessage(chain.getOrigin(), range, epoch), signerCount));
+    }
+
+    /** Returns the claim of {@code member} for all coded ranges and the pending epoch. */
+    public CustodyClaim signClaim(int member) {
+        return CustodyClaim.sign(
+                chain.getOrigin(),
+                member,
+                chain.getState().getConfigurations().getEpoch() + 1,
+                chain.getState().getRanges().coded().getCount(),
+                cluster.signingKeys.get(member));
+    }
+
+    public void appendClaims(int... members) {
+        chain.appendRecords(IntStream.of(members).mapToObj(this::signClaim).toList());
     }
 }

@@ -16,6 +16,16 @@ public interface CodedHistory {
         }
 
         @Override
+        public long getExpiredHeight() {
+            return 0;
+        }
+
+        @Override
+        public long getExpiredSize() {
+            return 0;
+        }
+
+        @Override
         public List<SegmentRange> listDamagedRanges() {
             return List.of();
         }
@@ -29,12 +39,18 @@ public interface CodedHistory {
     /** Returns the height up to which custody certificates are known. Does not block. */
     long getCertifiedHeight();
 
-    /** Returns the height up to which this node has its fragment of every range. Does not block. */
+    /** Returns the height up to which this node has its fragment of every range that has not expired, or 0 if it has none. Does not block. */
     long getHeldHeight();
+
+    /** Returns the height up to which a quorum has expired the coded ranges. Does not block. */
+    long getExpiredHeight();
+
+    /** Returns the tree size at that height. */
+    long getExpiredSize();
 
     /** Lists the held ranges whose fragments await repair. Does not block. */
     List<SegmentRange> listDamagedRanges();
 
-    /** Runs {@code query} on the range that holds {@code height}. It may wait for peers, and throws {@link HistoryUnavailableException}. */
+    /** Runs {@code query} on the range that holds {@code height}, or on the first that has not expired. It may wait for peers, and throws {@link HistoryUnavailableException}. */
     <T> T query(long height, HistorySection.Query<T> query);
 }

@@ -57,6 +57,7 @@ public final class HistoryMaintenance {
 
     private volatile CodedHistory coded = CodedHistory.NONE;
     private volatile boolean keepsFullCopies;
+    private volatile @Nullable SegmentRange requested;
 
     private volatile Survey survey = new Survey(0, List.of());
 
@@ -90,7 +91,7 @@ public final class HistoryMaintenance {
     public List<MissingRange> listMissingRanges() {
         Survey current = survey;
         List<MissingRange> ranges = new ArrayList<>();
-        long heldHeight = keepsFullCopies ? 0 : coded.getHeldHeight();
+        long heldHeight = Math.max(coded.getExpiredHeight(), keepsFullCopies ? 0 : coded.getHeldHeight());
         for (MissingRange gap : current.gaps()) {
             if (gap.lastHeight() > heldHeight) {
                 ranges.add(new MissingRange(Math.max(gap.firstHeight(), heldHeight + 1), gap.lastHeight(), true));
@@ -126,7 +127,7 @@ public final class HistoryMaintenance {
 
     /** Returns the number of entries that have expired. Does not block. */
     public long getExpiredSize() {
-        return catalog.getExpiredSize();
+        return Math.max(catalog.getExpiredSize(), keepsFullCopies ? 0 : coded.getExpiredSize());
     }
 
     /** Returns whether a retained or damaged file may hold a block of {@code range}. */
@@ -150,7 +151,8 @@ public final class HistoryMaintenance {
                     .orElse(null);
             if (segment == null) {
                 survey = new Survey(height - 1, ranges);
-                gaps.removeIf(gap -> !keepsFullCopies && gap.last().header().height() <= coded.getCertifiedHeight());
+                long unneededHeight = keepsFullCopies ? coded.getExpiredHeight() : coded.getCertifiedHeight();
+                gaps.removeIf(gap -> gap.last().header().height() <= unneededHeight);
                 return gaps;
             }
             if (segment.range().firstHeight() > height) {
@@ -183,6 +185,21 @@ public final class HistoryMaintenance {
     /** Returns the sealed segment that holds {@code height}, or else the next one, or null. */
     public @Nullable SegmentRange findSealed(long height) throws IOException {
         return catalog.findSealedCeiling(height);
+    }
+
+    /** Has the first pruned segment that ends at or after {@code minHeight} fetched again, since this node must code it. */
+    public void requestPrunedSegment(long minHeight) throws IOException {
+        SegmentRange range = catalog.findSealedCeiling(minHeight);
+        while (range != null && !catalog.isPruned(range)) {
+            range = catalog.findSealedCeiling(range.lastHeight() + 1);
+        }
+        requested = range;
+    }
+
+    /** Returns the segment of the last {@link #requestPrunedSegment} while it is still pruned, or null. */
+    public @Nullable SegmentRange findRequested() {
+        SegmentRange range = requested;
+        return range != null && catalog.isPruned(range) ? range : null;
     }
 
     /** Returns the sealed segments in which a read or scrub failed. If the open segment is one, has it sealed. */

@@ -307,7 +307,9 @@ public final class LogHistory implements SubtreeSource {
     private <T> T query(long height, HistorySection.Query<T> query) {
         return queryCeiling(height, section -> {
             if (height < section.getRange().firstHeight()) {
-                throw segments.createGapException("height " + height);
+                throw height <= coded.get().getExpiredHeight()
+                        ? createExpiryException()
+                        : segments.createGapException("height " + height);
             }
             return query.run(section);
         });
@@ -382,6 +384,15 @@ public final class LogHistory implements SubtreeSource {
     }
 
     private HistoryUnavailableException createGapException(long leafIndex) {
-        return segments.createGapException("index " + leafIndex);
+        return leafIndex < coded.get().getExpiredSize()
+                ? createExpiryException()
+                : segments.createGapException("index " + leafIndex);
+    }
+
+    private HistoryUnavailableException createExpiryException() {
+        return new HistoryUnavailableException(
+                Reason.PRUNED,
+                "the entries before index " + coded.get().getExpiredSize()
+                        + " have expired under the retention policy");
     }
 }

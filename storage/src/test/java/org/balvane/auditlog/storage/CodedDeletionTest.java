@@ -17,6 +17,16 @@ class CodedDeletionTest {
 
     private record HeldPrefix(long getCertifiedHeight, long getHeldHeight) implements CodedHistory {
         @Override
+        public long getExpiredHeight() {
+            return 0;
+        }
+
+        @Override
+        public long getExpiredSize() {
+            return 0;
+        }
+
+        @Override
         public List<SegmentRange> listDamagedRanges() {
             return List.of();
         }

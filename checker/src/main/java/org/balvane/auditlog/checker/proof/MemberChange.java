@@ -20,13 +20,11 @@ final class MemberChange {
     }
 
     void applyReadiness(Input input, byte[] origin) {
-        if (pending == null) {
-            throw new ProofException("a readiness precedes its configuration");
-        }
-        int member = input.readU16();
-        byte[] message = Epoch.createMessage(21, origin, input.readRaw(Integer.BYTES + Long.BYTES));
-        Epoch.verifySignature(pending.getMember(member).signingKey(), message, input.readSignature(), "a readiness");
-        readyMembers.set(member);
+        readyMembers.set(verifyStatement(input, origin, 21, "a readiness"));
+    }
+
+    void verifyClaim(Input input, byte[] origin) {
+        verifyStatement(input, origin, 26, "a custody claim");
     }
 
     void activate(Epoch previous, Epoch next, long window) {
@@ -40,5 +38,16 @@ final class MemberChange {
                 "a newcomer of epoch " + next.number + " was never ready");
         readyMembers.clear();
         pending = null;
+    }
+
+    /** Verifies an epoch and a number that a member of the pending configuration has signed, and returns that member. */
+    private int verifyStatement(Input input, byte[] origin, int signatureTag, String name) {
+        if (pending == null) {
+            throw new ProofException(name + " precedes its configuration");
+        }
+        int member = input.readU16();
+        byte[] message = Epoch.createMessage(signatureTag, origin, input.readRaw(Integer.BYTES + Long.BYTES));
+        Epoch.verifySignature(pending.getMember(member).signingKey(), message, input.readSignature(), name);
+        return member;
     }
 }

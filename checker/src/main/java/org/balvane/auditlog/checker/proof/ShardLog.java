@@ -27,9 +27,10 @@ public final class ShardLog {
     private static final int CLIENT_REVOCATION_TAG = 7;
     private static final int CERTIFICATE_REVOCATION_TAG = 8;
     private static final int CUSTODY_CERTIFICATE_TAG = 9;
-    private static final int INDEX_CERTIFICATE_TAG = 10;
+    private static final int EXPIRY_CERTIFICATE_TAG = 10;
     private static final int PENDING_CONFIGURATION_TAG = 14;
     private static final int READINESS_TAG = 15;
+    private static final int CUSTODY_CLAIM_TAG = 18;
     private static final int CANDIDACY_LENGTH = 22;
     private static final int BLOCK_ID_LENGTH = 52;
     private static final int REPORT_FLAGS_OFFSET = 2 + 61;
@@ -53,8 +54,8 @@ public final class ShardLog {
     private final Map<Long, ProducerTail> producerTails = new HashMap<>();
     private final MerkleFrontier frontier = new MerkleFrontier();
     private final Set<Long> revokedClients = new HashSet<>();
-    private final RangeChain codedRanges = new RangeChain(true);
-    private final RangeChain indexedRanges = new RangeChain(false);
+    private final RangeChain codedRanges = new RangeChain();
+
     private final MemberChange memberChange = new MemberChange();
     private int ledgerVersion;
 
@@ -223,10 +224,11 @@ public final class ShardLog {
             case LEDGER_UPGRADE_TAG -> applyUpgrade(input);
             case CLIENT_REVOCATION_TAG -> applyRevocation(input);
             case CERTIFICATE_REVOCATION_TAG -> checkCertificateRevocation(input);
-            case CUSTODY_CERTIFICATE_TAG, INDEX_CERTIFICATE_TAG -> {
+            case CUSTODY_CLAIM_TAG -> memberChange.verifyClaim(input, encodeOrigin());
+            case EXPIRY_CERTIFICATE_TAG -> codedRanges.applyExpiry(input, epochs.getLast(), encodeOrigin());
+            case CUSTODY_CERTIFICATE_TAG -> {
                 ProofException.requireTrue(ledgerVersion >= 4, "a range certificate precedes ledger version 4");
-                (tag == CUSTODY_CERTIFICATE_TAG ? codedRanges : indexedRanges)
-                        .applyCertificate(input, epochs.getLast(), encodeOrigin(), headers);
+                codedRanges.applyCertificate(input, epochs.getLast(), encodeOrigin(), headers);
             }
             default -> throw new ProofException("unknown record tag " + tag);
         }

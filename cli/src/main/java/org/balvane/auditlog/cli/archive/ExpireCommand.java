@@ -14,12 +14,14 @@ import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.membership.MemberOption;
 import org.balvane.auditlog.cli.source.ArchivedShard;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DeletionLock;
 import org.balvane.auditlog.storage.Expiry;
@@ -93,6 +95,9 @@ public final class ExpireCommand implements Callable<Integer> {
                 : source.findRangeStart(Objects.requireNonNull(cutoff.time).toEpochMilli())
                         .index();
         CertifiedHeader last = findLastExpiredBlock(source, firstKeptIndex);
+        if (last != null) {
+            checkPolicy(source, last.header());
+        }
         // The segments of an earlier record may be gone, so it supplies the checkpoint to sign again.
         for (Expiry earlier : source.listExpiries()) {
             long height = earlier.header().height();
@@ -125,6 +130,11 @@ public final class ExpireCommand implements Callable<Integer> {
         if (!cutoff.isAfter(expiry.header())) {
             return describeExpiry(archive, expiry);
         }
+        if (!archive.readListing(expiry.header().origin().shard())
+                .listExpiredKeys(expiry)
+                .isEmpty()) {
+            checkPolicy(source, expiry.header());
+        }
         if (delete) {
             return deleteExpiredFiles(archive, source, expiry);
         }
@@ -133,6 +143,23 @@ public final class ExpireCommand implements Callable<Integer> {
                         .isEmpty()
                 ? describeExpiry(archive, expiry)
                 : describeDeletion(archive, source, expiry);
+    }
+
+    /** Refuses to delete the blocks up to {@code last} if the policy at the end of the archive keeps one. */
+    private static void checkPolicy(ArchivedShard source, BlockHeader last)
+            throws IOException, VerificationException, InterruptedException {
+        RetentionPolicy policy = RetentionPolicy.find(source.getConfigurations().getNewest());
+        if (policy == null) {
+            return;
+        }
+        long cutoffMillis = Math.max(
+                0, policy.computeCutoffMillis(source.getHead().summary().timeMillis()));
+        if (last.summary().timeMillis() >= cutoffMillis
+                || last.treeSize() > source.findRangeStart(cutoffMillis).index()) {
+            throw new FormatException("the retention policy keeps the entries of shard "
+                    + last.origin().shard() + " from " + Instant.ofEpochMilli(cutoffMillis)
+                    + " on; give an earlier cutoff");
+        }
     }
 
     /** Only whole segments are deleted, so this names the first one that still holds expired entries. */

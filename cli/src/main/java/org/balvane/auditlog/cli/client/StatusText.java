@@ -50,7 +50,8 @@ final class StatusText {
                 + (shard.codedSize() == 0
                         ? ""
                         : " (" + shard.codedSize() + " coded, with "
-                                + shard.fragmentHolders().size() + " holders)")
+                                + shard.fragmentHolders().size() + " holders"
+                                + (shard.expiredSize() == 0 ? "" : "; " + shard.expiredSize() + " expired") + ")")
                 + "; " + describeTolerance(shard);
     }
 

@@ -124,7 +124,7 @@ public final class ArchivedShard implements PageSource, Closeable {
         }
     }
 
-    BlockHeader getHead() {
+    public BlockHeader getHead() {
         return head.header();
     }
 

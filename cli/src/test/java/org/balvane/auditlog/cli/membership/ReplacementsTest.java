@@ -56,6 +56,7 @@ final class ReplacementsTest {
                 createNodes(memberCount, List.of()),
                 List.of(),
                 5,
+                0,
                 Arrays.stream(MemberSet.parse(holders, memberCount).toArray())
                         .boxed()
                         .toList(),

@@ -98,7 +98,7 @@ record SealedData(
 
     static SealedData parse(Bytes data) {
         Decoder decoder = new Decoder(data);
-        SealHeader start = SealHeader.readFrom(decoder);
+        SealHeader start = SealHeader.readStart(decoder);
         List<WrappedKey> wrappedKeys = new ArrayList<>();
         for (Decoder keys = new Decoder(start.wrappedKeys()); keys.getRemainingLength() > 0; ) {
             wrappedKeys.add(WrappedKey.readFrom(keys));

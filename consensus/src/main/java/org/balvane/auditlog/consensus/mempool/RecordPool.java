@@ -17,9 +17,10 @@ import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.CustodyCertificate;
+import org.balvane.auditlog.format.CustodyClaim;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Evidence;
-import org.balvane.auditlog.format.IndexCertificate;
+import org.balvane.auditlog.format.ExpiryCertificate;
 import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.Readiness;
@@ -60,8 +61,9 @@ public final class RecordPool {
                 }
                 case CustodyCertificate certificate ->
                     new Slot(5, certificate.custody().range().number(), 0);
-                case IndexCertificate certificate ->
-                    new Slot(6, certificate.range().number(), 0);
+                case ExpiryCertificate certificate ->
+                    new Slot(6, state.getRanges().expired().rangeCount(), 0);
+                case CustodyClaim claim -> new Slot(8, claim.rangeCount(), claim.member());
                 case CertificateRevocation revocation -> {
                     int member = revocation.holder().member();
                     int shardCount = state.getConfigurations().getNewest().shardCount();

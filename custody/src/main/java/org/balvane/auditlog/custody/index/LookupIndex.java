@@ -22,16 +22,22 @@ import org.balvane.auditlog.storage.LogHistory;
  * queries block on the disk, and throw {@link HistoryUnavailableException} for a run that it lacks.
  */
 public final class LookupIndex implements AutoCloseable {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    /** Short enough that the blocks of a new run are still in memory at the peak rate. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(80);
 
     /** The merges above this level take seconds or more, so they have their own thread. */
     private static final int MAX_SHORT_MERGE_LEVEL = 2;
 
-    private static final int LONG_MERGE_POLL_FACTOR = 5;
+    private static final int LONG_MERGE_POLL_FACTOR = 12;
 
     /** An answer ends with the item that reaches this length. */
     private static final int TARGET_ANSWER_BYTES = 512 << 10;
 
+    /** How often it looks for work while no new run is due. */
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+
+    private final LogHistory history;
+    private final LongSupplier nanoClock;
     private final RunStore store;
     private final LogIndexer indexer;
     private final RunMerger shortMerger;
@@ -39,10 +45,19 @@ public final class LookupIndex implements AutoCloseable {
     private final LongSupplier expiredSize;
     private final BackgroundLoops loops = new BackgroundLoops();
 
+    /** The log's length in runs of level 0, and the time, when the short steps last had nothing to do. */
+    private long idleUnitCount = -1;
+
+    private long idleNanos;
+    private long deletionNanos;
+
     /** {@code expiredSize} supplies the index below which entries need no run. */
     public LookupIndex(Path dataDirectory, LogHistory history, LongSupplier expiredSize, LongSupplier nanoClock)
             throws IOException {
         this.expiredSize = expiredSize;
+        this.history = history;
+        this.nanoClock = nanoClock;
+        deletionNanos = nanoClock.getAsLong();
         store = new RunStore(dataDirectory.resolve("lookup"), nanoClock);
         store.loadRuns(history.getTreeSize());
         indexer = new LogIndexer(history, store, nanoClock);
@@ -86,12 +101,6 @@ public final class LookupIndex implements AutoCloseable {
         return collectAnswers(queries, query -> store.queryFile(getRun(query.run()), file -> file.prove(query)));
     }
 
-    public long countIndexedEntries() {
-        return store.listOutermost().stream()
-                .mapToLong(file -> file.id().getEntryCount())
-                .sum();
-    }
-
     @Override
     public void close() {
         loops.close();
@@ -99,16 +108,25 @@ public final class LookupIndex implements AutoCloseable {
 
     /** Returns false if there is nothing to do now. */
     boolean runShortStep() throws IOException, InterruptedException {
-        return shortMerger.mergeNextRun(1, MAX_SHORT_MERGE_LEVEL) || buildNextRun();
+        long unitCount = history.getTreeSize() / RunId.MIN_ENTRY_COUNT;
+        if (unitCount == idleUnitCount && nanoClock.getAsLong() - idleNanos < IDLE_INTERVAL.toNanos()) {
+            return false;
+        }
+        idleUnitCount = -1;
+        if (nanoClock.getAsLong() - deletionNanos >= IDLE_INTERVAL.toNanos()) {
+            deletionNanos = nanoClock.getAsLong();
+            store.deleteObsoleteRuns(expiredSize.getAsLong());
+        }
+        if (shortMerger.mergeNextRun(1, MAX_SHORT_MERGE_LEVEL) || indexer.buildNextRun(expiredSize.getAsLong())) {
+            return true;
+        }
+        idleUnitCount = unitCount;
+        idleNanos = nanoClock.getAsLong();
+        return false;
     }
 
     boolean runLongStep() throws IOException, InterruptedException {
         return longMerger.mergeNextRun(MAX_SHORT_MERGE_LEVEL + 1, RunId.MAX_LEVEL);
-    }
-
-    private boolean buildNextRun() throws IOException, InterruptedException {
-        store.deleteObsoleteRuns(expiredSize.getAsLong());
-        return indexer.buildNextRun(expiredSize.getAsLong());
     }
 
     private RunFile getRun(RunId id) {

@@ -90,8 +90,9 @@ final class RunStore {
             putRun(
                     new RunFile(getPath(id), id, header.computeHash()),
                     id.level() == 0 ? 0 : MIN_OFFER_DELAY.toNanos() + 2 * (nanoClock.getAsLong() - startNanos));
-        } finally {
+        } catch (IOException | RuntimeException e) {
             Files.deleteIfExists(temporaryPath);
+            throw e;
         }
     }
 

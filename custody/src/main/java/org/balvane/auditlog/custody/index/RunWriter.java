@@ -26,7 +26,7 @@ final class RunWriter implements Closeable {
     /** One long sync would delay those of the log. */
     private static final int SYNC_INTERVAL_PAGE_COUNT = 512;
 
-    private static final int BUFFER_BYTES = 32 << 10;
+    private static final int BUFFER_BYTES = 16 << 10;
 
     private final RunId id;
     private final long postingCount;
@@ -48,7 +48,7 @@ final class RunWriter implements Closeable {
             throw e;
         }
         tailOutput = new BufferedOutputStream(
-                Channels.newOutputStream(tailChannel.position(postingCount * Postings.POSTING_BYTES)), BUFFER_BYTES);
+                Channels.newOutputStream(tailChannel.position(postingCount * Postings.POSTING_BYTES)));
     }
 
     void addPosting(long prefix, int offset) throws IOException {

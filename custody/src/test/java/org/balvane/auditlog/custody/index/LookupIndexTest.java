@@ -253,7 +253,7 @@ final class LookupIndexTest {
         indexAll();
 
         expiredSize = 20_000;
-        runSteps();
+        advanceClock(Duration.ofSeconds(1));
 
         assertThat(listRuns()).hasSize(3).doesNotContain(FIRST_MERGED);
         assertThat(listFiles()).hasSize(3);
@@ -276,7 +276,7 @@ final class LookupIndexTest {
 
     private void indexAll() throws Exception {
         storeBlocks(CHAIN.getHeight());
-        runSteps();
+        advanceClock(Duration.ofSeconds(1));
         advanceClock(Duration.ofHours(1));
     }
 

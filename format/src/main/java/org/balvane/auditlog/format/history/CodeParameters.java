@@ -10,21 +10,19 @@ import org.balvane.auditlog.format.Limits;
 /**
  * The erasure code of the ranges that are certified in one epoch.
  *
+ * @param memberCount one more than the highest {@linkplain FragmentAssignment position} of a voter
  * @param dataCount how many fragments rebuild a range
  */
 public record CodeParameters(int memberCount, int dataCount) implements Encodable {
     /** A stripe is {@code dataCount} cells of content, and gives one cell to each fragment. Only the last one is shorter. */
     public static final int CELL_BYTES = 16 * 1024;
 
+    /** Lets a small cluster grow to about 25 members. */
+    private static final int MIN_FRAGMENT_COUNT = 16;
+
     public CodeParameters {
         FormatException.checkRange("member count", memberCount, Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
         FormatException.checkRange("data fragment count", dataCount, 1, memberCount);
-    }
-
-    /** Of any quorum, {@code q - f} members are honest. */
-    public static CodeParameters of(Configuration configuration) {
-        return new CodeParameters(
-                configuration.getSlotCount(), configuration.getQuorum() - configuration.getFaultLimit());
     }
 
     /** Returns how many members must sign a custody certificate. Those beyond a quorum are the margin for lost disks. */
@@ -42,7 +40,7 @@ public record CodeParameters(int memberCount, int dataCount) implements Encodabl
 
     /** The fragments from {@code memberCount} on are for members that join later. */
     public int getFragmentCount() {
-        return memberCount + memberCount / 2;
+        return Math.max(MIN_FRAGMENT_COUNT, memberCount + memberCount / 2);
     }
 
     public int getStripeBytes() {

@@ -31,13 +31,18 @@ public record Custody(RangeDescriptor range, int epoch, CodeParameters code, int
                 decoder.readHash());
     }
 
-    /** Returns the fragment that {@code member} holds. The assignment rotates, so that no member has only parity. */
-    public static int getFragmentIndex(CodeParameters code, long rangeNumber, int member) {
-        return member < code.memberCount() ? (int) ((member + rangeNumber) % code.memberCount()) : member;
+    /**
+     * Returns the fragment of the member at {@code position} of a {@link FragmentAssignment}. It rotates, so that no member has only
+     * parity. Beyond the spare fragments it repeats another member's.
+     */
+    public static int getFragmentIndex(CodeParameters code, long rangeNumber, int position) {
+        return position < code.memberCount()
+                ? (int) ((position + rangeNumber) % code.memberCount())
+                : position % code.getFragmentCount();
     }
 
-    public int getFragmentIndex(int member) {
-        return getFragmentIndex(code, range.number(), member);
+    public int getFragmentIndex(int position) {
+        return getFragmentIndex(code, range.number(), position);
     }
 
     public int getStripeCount() {

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.format.index;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
@@ -13,22 +16,25 @@ import org.balvane.auditlog.format.Entry;
 public enum EntryClass {
     /** Only the content tells whom it concerns. */
     UNDECLARED,
-    /** A well-formed audit event that its writer has stored, or referred to, under the key of each of its patients. */
+    /** A well-formed audit event that its writer has stored under the key of each of its patients, or a reference to an undeclared one. */
     EVENT,
-    /** No audit event, under a patient's key. */
+    /** No audit event, under a patient's key or in a gateway's access log, so it concerns no lookup of another key. */
     PATIENT_RECORD,
     /** No audit event, under a key of another form that its writer stated. */
     KEYED_RECORD,
     /** No audit event, under the name of its source or sender. */
     SOURCE_RECORD;
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final long ONES = 0x0101010101010101L;
+    private static final int MIN_MARKER_LENGTH = 5;
     private static final Pattern ESCAPED_LETTER = Pattern.compile("\\\\u00[4-7]");
     private static final Pattern PATIENT_REFERENCE = Pattern.compile("Patient/[^/?#|]+");
 
     /** Returns the class that follows from the bytes of an unsealed {@code entry}, without parsing them. */
     public static EntryClass classifyRecord(Entry entry) {
         EntryClass keyClass = classifyKey(entry.key());
-        return keyClass == UNDECLARED || mayHoldEvent(decodeLatin1(entry.data())) ? UNDECLARED : keyClass;
+        return keyClass == UNDECLARED || mayHoldEvent(entry.data()) ? UNDECLARED : keyClass;
     }
 
     /** Returns {@link #EVENT}, unless {@code key} is not in its normal form. */
@@ -44,13 +50,46 @@ public enum EntryClass {
 
     /** Returns false only if {@code text} holds no audit event, however malformed. */
     public static boolean mayHoldEvent(String text) {
-        return (text.contains("Audit") && (text.contains("AuditEvent") || text.contains("AuditMessage")))
+        return text.contains("AuditEvent")
+                || text.contains("AuditMessage")
                 || (text.contains("\\u00") && ESCAPED_LETTER.matcher(text).find());
+    }
+
+    /** Nodes test every plaintext entry, so this copies none unless it has the start of a marker. Each has a 'u' as its second byte. */
+    private static boolean mayHoldEvent(Bytes data) {
+        byte[] array = data.array();
+        int end = data.offset() + data.length() - MIN_MARKER_LENGTH + 1;
+        int start = data.offset();
+        for (; start + Long.BYTES <= end; start += Long.BYTES) {
+            long first = (long) WORDS.get(array, start);
+            long second = (long) WORDS.get(array, start + 1) ^ (ONES * 'u');
+            if ((hasZeroByte((first ^ (ONES * 'A')) | second) || hasZeroByte((first ^ (ONES * '\\')) | second))
+                    && hasMarkerStart(array, start, start + Long.BYTES)) {
+                return mayHoldEvent(decodeLatin1(data));
+            }
+        }
+        return hasMarkerStart(array, start, end) && mayHoldEvent(decodeLatin1(data));
+    }
+
+    private static boolean hasMarkerStart(byte[] array, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (array[index + 1] == 'u' && (array[index] == 'A' ? array[index + 2] == 'd' : array[index] == '\\')) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasZeroByte(long word) {
+        return ((word - ONES) & ~word & (ONES << 7)) != 0;
     }
 
     /** A notice's key, a patient's URL and an HL7 identifier concern the lookups of other keys, so they are undeclared. */
     private static EntryClass classifyKey(Bytes key) {
         String text = decodeLatin1(key);
+        if (text.equals("auditlog:access")) {
+            return PATIENT_RECORD;
+        }
         if (text.startsWith("auditlog:") || text.contains("^")) {
             return UNDECLARED;
         }

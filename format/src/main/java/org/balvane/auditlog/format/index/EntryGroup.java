@@ -35,7 +35,7 @@ public record EntryGroup(Kind kind, int tagSecretId, Bytes recipientIds, long ke
             return create(new Kind(member, false, EntryClass.classifyRecord(entry)), 0, Bytes.EMPTY, entry.key());
         }
         try {
-            SealHeader header = SealHeader.readFrom(new Decoder(entry.data()));
+            SealHeader header = SealHeader.readStart(new Decoder(entry.data()));
             return create(
                     new Kind(member, true, header.entryClass()),
                     header.tagSecretId(),

@@ -26,7 +26,7 @@ public record SealHeader(Bytes transferMac, int version, Bytes wrappedKeys, Entr
     /** The prefix, version and MAC that a transfer puts before the original entry. */
     public static final int TRANSFER_LENGTH = Entry.SEALED_PREFIX.length() + 1 + Hash.LENGTH;
 
-    public static SealHeader readFrom(Decoder decoder) {
+    public static SealHeader readStart(Decoder decoder) {
         int version = readVersion(decoder);
         Bytes transferMac = Bytes.EMPTY;
         if (version == VERSION_OF_TRANSFER) {

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.store.Spool;
@@ -45,7 +46,8 @@ public final class AccessLog {
         Access access = new Access(
                 Instant.now(), call.caller(), operation, parameters.build().collect(Collectors.joining("&")));
         try {
-            Entry entry = files.sealing().apply(new Entry(KEY, Bytes.wrap(Json.formatLine(access))));
+            Entry entry =
+                    files.sealEntry(new Entry(KEY, Bytes.wrap(Json.formatLine(access))), EntryClass.PATIENT_RECORD);
             var _ = spool.offer(List.of(new Spool.Group(List.of(entry), null)))
                     .get(files.settings().http().timeoutSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException e) {

@@ -105,7 +105,7 @@ public final class Appender {
                         && record.identity() == null
                         && record.entries().size() == 1
                         && call.hasValidRoutingKey()
-                ? appendUnspooled(record.entries().getFirst()).thenApply(List::of)
+                ? appendUnspooled(record).thenApply(List::of)
                 : appendSpooled(
                                 call,
                                 List.of(record),
@@ -191,10 +191,11 @@ public final class Appender {
                 .toList();
     }
 
-    private CompletableFuture<Receipt> appendUnspooled(Entry entry) {
+    private CompletableFuture<Receipt> appendUnspooled(KeyedRecord record) {
+        Entry entry = record.entries().getFirst();
         long deadlineNanos = admitRequest();
         return convertFailure(
-                appendDirectly(SpooledSeal.bindAuthor(sealEntry(entry, null), authorId))
+                appendDirectly(SpooledSeal.bindAuthor(sealEntry(record, entry, null), authorId))
                         .whenComplete((_, failure) -> failures.recordResult(client.computeShard(entry.key()), failure))
                         .thenCompose(saved -> limitWait(
                                 receipts.store(saved),
@@ -235,15 +236,16 @@ public final class Appender {
     }
 
     /** {@code identity} is null unless the entry can be retried. */
-    private Entry sealEntry(Entry entry, @Nullable Hash identity) {
+    private Entry sealEntry(KeyedRecord record, Entry entry, @Nullable Hash identity) {
         if (files.settings().plaintext() && Entry.isSealed(entry.data())) {
             throw new FormatException(SEALED_PREFIX_PROBLEM);
         }
         try {
             Sealer sealer = files.sealer();
-            return sealer == null || identity == null
-                    ? files.sealing().apply(entry)
-                    : sealer.sealForSpool(entry, EntryClass.classifyRecord(entry), identity.toBytes());
+            return sealer == null
+                    ? files.sealEntry(entry, EntryClass.UNDECLARED)
+                    : sealer.sealForSpool(
+                            entry, record.classifier().apply(entry), identity == null ? null : identity.toBytes());
         } catch (UncheckedIOException e) {
             throw new HttpError(
                     HttpResponseStatus.SERVICE_UNAVAILABLE,
@@ -338,7 +340,7 @@ public final class Appender {
                 Hash identity = ownIdentity != null
                         ? ownIdentity.identifyEntry(tokenHash, 0)
                         : idempotency == null ? null : idempotency.identifyEntry(tokenHash, entryGroups.size());
-                entryGroups.add(new Spool.Group(List.of(sealEntry(entry, identity)), ownIdentity));
+                entryGroups.add(new Spool.Group(List.of(sealEntry(record, entry, identity)), ownIdentity));
             }
         }
         return new Spool.Group(List.of(), entryGroups, idempotency);

@@ -6,10 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.gateway.RecordRouter.Part;
 import org.balvane.auditlog.gateway.RecordRouter.Routing;
 import org.balvane.auditlog.gateway.store.Idempotency;
@@ -94,10 +96,15 @@ final class BatchBuilder {
             if (partIdentity != null && routing.parts().size() > 1) {
                 partIdentity = partIdentity.computeSuccessor(data);
             }
+            List<Bytes> keys = limitKeys(data, part);
+            boolean isWhole = keys.size() == part.keys().size() && data.length() <= Limits.MAX_ENTRY_BYTES;
             addSlices(
                     data,
-                    limitKeys(data, part),
+                    keys,
                     part.references(),
+                    isWhole
+                            ? entry -> part.classifyEntry(entry, Bytes.fromUtf8(call.caller()))
+                            : EntryClass::classifyRecord,
                     Objects.requireNonNullElseGet(part.senderKey(), call::getDefaultKey),
                     part.content().id() == null ? partIdentity : Idempotency.computeForRecord(call.caller(), data));
         }
@@ -125,6 +132,7 @@ final class BatchBuilder {
             Bytes data,
             List<Bytes> keys,
             Map<Bytes, Bytes> references,
+            Function<Entry, EntryClass> classifier,
             Bytes hashedKey,
             @Nullable Idempotency identity) {
         if (data.length() > Limits.MAX_ENTRY_BYTES) {
@@ -141,7 +149,9 @@ final class BatchBuilder {
             if (start > 0 && sliceIdentity != null) {
                 sliceIdentity = sliceIdentity.computeSuccessor(slice);
             }
-            addSlice(KeyedRecord.create(slice, keys, hashedKey, sliceIdentity).withReferences(references));
+            addSlice(KeyedRecord.create(slice, keys, hashedKey, sliceIdentity)
+                    .withReferences(references)
+                    .withClassifier(classifier));
             start += slice.length();
         }
     }

@@ -2,8 +2,10 @@ package org.balvane.auditlog.gateway.http;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param hashedEntry stands for the record in the hash that is stored with an {@code Idempotency-Key}. Those hashes
  *     outlast an upgrade, so it must not change when the gateway learns to find more keys in a record
  * @param identity identifies the record across requests, or null
+ * @param classifier gives the class that each entry declares
  */
 record KeyedRecord(
-        List<Entry> entries, Entry hashedEntry, @Nullable Idempotency identity) {
+        List<Entry> entries,
+        Entry hashedEntry,
+        @Nullable Idempotency identity,
+        Function<Entry, EntryClass> classifier) {
     /** Creates a record under {@code keys} or, if there are none, under {@code hashedKey}. */
     static KeyedRecord create(Bytes data, List<Bytes> keys, Bytes hashedKey, @Nullable Idempotency identity) {
         Entry hashedEntry = new Entry(hashedKey, data);
@@ -28,7 +34,12 @@ record KeyedRecord(
                                 .map(key -> new Entry(key, data))
                                 .toList(),
                 hashedEntry,
-                identity);
+                identity,
+                EntryClass::classifyRecord);
+    }
+
+    KeyedRecord withClassifier(Function<Entry, EntryClass> newClassifier) {
+        return new KeyedRecord(entries, hashedEntry, identity, newClassifier);
     }
 
     /** Replaces the data under each key of {@code references}. */
@@ -41,7 +52,8 @@ record KeyedRecord(
                                         new Entry(entry.key(), references.getOrDefault(entry.key(), entry.data())))
                                 .toList(),
                         hashedEntry,
-                        identity);
+                        identity,
+                        classifier);
     }
 
     /** Returns the length of the data under all keys but the first. */

@@ -10,6 +10,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.gateway.store.Idempotency;
@@ -78,7 +79,8 @@ record OversizeRecord(Bytes notice, Hash hash, CompletableFuture<Position> lastP
                 length += part.length();
                 copy.writeBytes(part);
                 idempotency = idempotency.computeSuccessor(part);
-                lastPart = context.spool().putOnce(context.sealRecord(source, key, part), idempotency);
+                lastPart = context.spool()
+                        .putOnce(context.sealRecord(source, key, part, EntryClass::classifySourceRecord), idempotency);
                 part = readPart(record);
             } while (part.length() > 0);
             Hash hash = Hash.fromBytes(Bytes.wrap(digest.digest()));

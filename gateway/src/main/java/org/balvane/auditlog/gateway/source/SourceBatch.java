@@ -5,11 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.format.json.UnkeyedNotice;
@@ -67,13 +69,16 @@ final class SourceBatch {
                 || routing.parts().stream().anyMatch(part -> part.content().getLength() > Limits.MAX_ENTRY_BYTES)) {
             reportMissingKey(
                     "the copies for a record's routing keys exceed " + MAX_BYTES + " bytes or the limit of an entry");
-            addEntry(key, data);
+            addEntry(key, data, EntryClass::classifySourceRecord);
             return this;
         }
         for (Part part : routing.parts()) {
             Bytes content = part.content().data();
             for (Bytes partKey : part.keys()) {
-                addEntry(partKey, part.references().getOrDefault(partKey, content));
+                addEntry(
+                        partKey,
+                        part.references().getOrDefault(partKey, content),
+                        entry -> part.classifyEntry(entry, key));
             }
         }
         return this;
@@ -84,8 +89,8 @@ final class SourceBatch {
         return byteCount;
     }
 
-    private void addEntry(Bytes key, Bytes data) throws InterruptedException {
-        entries.addAll(context.sealRecord(source, key, data));
+    private void addEntry(Bytes key, Bytes data, Function<Entry, EntryClass> classifier) throws InterruptedException {
+        entries.addAll(context.sealRecord(source, key, data, classifier));
         byteCount += data.length() + MAX_ENVELOPE_BYTES;
     }
 

@@ -28,7 +28,7 @@ public final class Sources {
         GatewaySettings settings = files.settings();
         context = new SourceContext(
                 spool,
-                files.sealing(),
+                files::sealEntry,
                 new Quarantine(files.getDataDirectory().resolve("rejected"), settings.spoolBytes()),
                 new RecordBuffers(
                         files.getDataDirectory(),

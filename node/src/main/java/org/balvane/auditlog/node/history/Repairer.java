@@ -64,7 +64,7 @@ final class Repairer {
         }
         maintenance.deleteRedundantFiles();
         List<SegmentRange> suspects = maintenance.findSuspects();
-        if (gaps.isEmpty() && suspects.isEmpty()) {
+        if (gaps.isEmpty() && suspects.isEmpty() && maintenance.findRequested() == null) {
             scheduler.clearUsage();
         } else if (hadPeers == client.listPeers().isEmpty()) {
             hadPeers = !hadPeers;
@@ -74,6 +74,11 @@ final class Repairer {
             if (attempt(range.firstHeight(), range.lastHeight(), () -> repair(range))) {
                 return;
             }
+        }
+        SegmentRange requested = maintenance.findRequested();
+        if (requested != null
+                && attempt(requested.firstHeight(), requested.lastHeight(), () -> replaceSegment(requested))) {
+            return;
         }
         for (HistoryMaintenance.Gap gap : gaps.reversed()) {
             if (attempt(gap.firstHeight(), gap.last().header().height(), () -> fetcher.shrinkGap(gap))) {
@@ -88,9 +93,10 @@ final class Repairer {
     }
 
     private boolean repair(SegmentRange range) throws IOException, InterruptedException {
-        if (maintenance.scrub(range, byteCount -> {})) {
-            return true;
-        }
+        return maintenance.scrub(range, byteCount -> {}) || replaceSegment(range);
+    }
+
+    private boolean replaceSegment(SegmentRange range) throws IOException, InterruptedException {
         HistoryMaintenance.Bounds bounds = maintenance.prepareRepair(range);
         return bounds == null || fetcher.repair(bounds);
     }

@@ -170,6 +170,8 @@ public final class NodeMetrics {
         CertifiedRanges ranges = state.getRanges();
         getGauge("coded_size", "Entries under a custody certificate")
                 .set((double) ranges.coded().endIndex());
+        getGauge("expired_size", "Entries that the retention policy has deleted")
+                .set((double) ranges.expired().endIndex());
         getGauge("coded_ranges", "Ranges under a custody certificate")
                 .set((double) ranges.coded().getCount());
         getGauge("custody_holders", "Current members that have certified a fragment of every coded range")

@@ -19,6 +19,7 @@ import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
@@ -147,7 +148,9 @@ public final class ReplicaAdapter implements ServedReplica {
 
     @Override
     public CustodyStatus getCustodyStatus() {
-        return new CustodyStatus(getState().getRanges().coded().endIndex(), missingFragmentCount.getAsLong());
+        CertifiedRanges ranges = getState().getRanges();
+        return new CustodyStatus(
+                ranges.coded().endIndex(), ranges.expired().endIndex(), missingFragmentCount.getAsLong());
     }
 
     @Override

@@ -7,15 +7,16 @@ import org.balvane.auditlog.format.Encoder;
  * A node's unverified account of the coded history.
  *
  * @param codedSize the entries under a custody certificate
+ * @param expiredSize the first of those, whose retention has ended
  * @param missingFragmentCount the certified ranges of which the node has no intact fragment
  */
-public record CustodyStatus(long codedSize, long missingFragmentCount) implements Response {
+public record CustodyStatus(long codedSize, long expiredSize, long missingFragmentCount) implements Response {
     static CustodyStatus readFrom(Decoder decoder) {
-        return new CustodyStatus(decoder.readU64(), decoder.readU64());
+        return new CustodyStatus(decoder.readU64(), decoder.readU64(), decoder.readU64());
     }
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeI64(codedSize).writeI64(missingFragmentCount);
+        encoder.writeI64(codedSize).writeI64(expiredSize).writeI64(missingFragmentCount);
     }
 }

@@ -1,0 +1,66 @@
+package org.balvane.auditlog.custody;
+
+import java.io.IOException;
+import java.util.List;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.format.history.RetentionPolicy;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.storage.LogHistory;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the ranges whose retention has certainly ended. It is stricter than the ledger, which compares only log times. */
+record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
+    /** An entry is saved before the log time of this many windows later. */
+    private static final int UPPER_BOUND_WINDOW_COUNT = 2;
+
+    /**
+     * Returns the last range to expire next, or null. The node holds every coded range of {@code state}. A batch is a power of two, and
+     * at most half of what is due, so that members whose log times and stored checkpoints differ propose the same.
+     */
+    @Nullable
+    RangeDescriptor findLastExpirable(LedgerState state) throws IOException {
+        RetentionPolicy policy = RetentionPolicy.find(state.getConfigurations().getNewest());
+        Long retentionMillis = policy == null ? null : policy.retentionMillis();
+        if (policy == null || retentionMillis == null) {
+            return null;
+        }
+        LedgerSummary now = state.getHeader().summary();
+        long expiredCount = state.getRanges().expired().rangeCount();
+        long cutoffMillis = policy.computeCutoffMillis(now.timeMillis());
+        long maxCount = state.getRanges().coded().getCount() - 1 - expiredCount;
+        if (maxCount < 1) {
+            return null;
+        }
+        long count = 1;
+        while (4 * count <= maxCount
+                && catalog.read(expiredCount + 4 * count - 1).range().timeMillis() < cutoffMillis) {
+            count *= 2;
+        }
+        // The count of windows follows elapsed time, so clocks that all jump ahead expire nothing.
+        long cutoffWindow = now.window() - retentionMillis / LedgerState.WINDOW_MILLIS;
+        for (long number : List.of(expiredCount + count - 1, expiredCount)) {
+            RangeDescriptor range = catalog.read(number).range();
+            if (isPast(range, cutoffMillis, cutoffWindow)) {
+                return range;
+            }
+        }
+        return null;
+    }
+
+    /** An audit starts at the first checkpoint after {@code range}, so the entries up to that one must be past their retention too. */
+    private boolean isPast(RangeDescriptor range, long cutoffMillis, long cutoffWindow) {
+        if (range.timeMillis() >= cutoffMillis) {
+            return false;
+        }
+        LedgerSummary start =
+                history.readCheckpoint(range.lastHeight() + 1).header().summary();
+        if (start.timeMillis() >= cutoffMillis) {
+            return false;
+        }
+        BlockHeader lastBeforeCutoff = history.readParentHeader(history.findFirstHeightAt(cutoffMillis));
+        return start.window() + UPPER_BOUND_WINDOW_COUNT
+                <= Math.min(cutoffWindow, lastBeforeCutoff.summary().window());
+    }
+}

@@ -1,0 +1,126 @@
+package org.balvane.auditlog.custody;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.history.FragmentAssignment;
+import org.balvane.auditlog.ledger.TestChain;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChangingHoldersTest {
+    @TempDir
+    private Path directory;
+
+    private TestShard shard;
+    private TestChain chain;
+    private List<Block> codedBlocks;
+
+    @BeforeEach
+    void codeHistory() throws Exception {
+        shard = new TestShard(directory, 4);
+        chain = shard.chain;
+        shard.startNodes();
+        shard.setPolicy(100_000);
+        shard.appendBlocks(40);
+        codedBlocks = List.copyOf(chain.getBlocks());
+        shard.certifyAll();
+        shard.certifyAll();
+    }
+
+    @AfterEach
+    void stopShard() throws IOException {
+        shard.close();
+    }
+
+    @Test
+    void aReplacementWaitsUntilItsNewcomerHasRebuiltItsFragments() throws Exception {
+        shard.stopNode(3);
+        SignedConfiguration change = announceChange(1, MemberSet.of(3));
+        while (shard.runRound()) {}
+        assertThat(chain.getState().findViolation(change)).contains("distinct fragments");
+
+        shard.wipeNode(4).awaitsBackfill = true;
+        activateChange(change);
+
+        shard.stopNode(0);
+        shard.stopNode(1);
+        assertBlocksReadBack(4);
+    }
+
+    @Test
+    void newcomersAloneRebuildTheHistoryAfterEveryFounderHasLeft() throws Exception {
+        for (int member = 0; member < 14; member++) {
+            SignedConfiguration change = announceChange(1, MemberSet.of(member));
+            shard.wipeNode(member + 4).awaitsBackfill = true;
+            activateChange(change);
+            shard.stopNode(member);
+        }
+
+        shard.stopNode(14);
+        shard.stopNode(15);
+        assertBlocksReadBack(17);
+    }
+
+    @Test
+    void aGrownShardCodesForItsNewSizeAndKeepsItsOldRanges() throws Exception {
+        for (int memberCount = 4; memberCount < 10; memberCount++) {
+            SignedConfiguration change = announceChange(1, MemberSet.EMPTY);
+            shard.startNode(memberCount, false);
+            activateChange(change);
+        }
+        shard.appendBlocks(20);
+        shard.certifyAll();
+
+        assertThat(shard.getNode(9)
+                        .store
+                        .getCatalog()
+                        .read(shard.getCoded().getCount() - 1)
+                        .code()
+                        .dataCount())
+                .isEqualTo(4);
+        for (int member = 0; member < 8; member++) {
+            shard.stopNode(member);
+        }
+        assertBlocksReadBack(9);
+        SignedConfiguration shrunk = chain.signMemberChange(0, MemberSet.of(0, 1, 2, 3, 4));
+        assertThat(FragmentAssignment.compute(chain.getState().getConfigurations())
+                        .computeSuccessor(shrunk.configuration())
+                        .findShortage(shrunk.configuration().getVoters(), true))
+                .contains("only [5, 6, 7, 8, 9] hold distinct fragments", "expected 6");
+    }
+
+    private SignedConfiguration announceChange(int addedCount, MemberSet removed) {
+        SignedConfiguration change = chain.signMemberChange(addedCount, removed);
+        chain.appendRecords(List.of(new PendingConfiguration(change)));
+        shard.appendWindows(1);
+        chain.getState().getLearners().forEach(learner -> chain.appendRecords(List.of(chain.signReadiness(learner))));
+        return change;
+    }
+
+    private void activateChange(SignedConfiguration change) throws Exception {
+        while (shard.runRound()) {}
+        chain.appendRecords(List.of(change));
+        shard.appendWindows(1);
+        while (shard.runRound()) {}
+    }
+
+    private void assertBlocksReadBack(int member) {
+        for (Block block : codedBlocks) {
+            assertThat(shard.getNode(member)
+                            .log
+                            .getHistory()
+                            .readBlock(block.header().height())
+                            .encode())
+                    .isEqualTo(block.encode());
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package org.balvane.auditlog.testkit.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.storage.Expiry;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The log has entries at the log times 0 to 6 s, and ends at 6 s. */
+final class RetentionPolicyIT extends OfflineTestBase {
+    @ParameterizedTest
+    @CsvSource({"retention_millis, 2000", "hold_case, 4000"})
+    void aMemberExpiresOnlyWhatThePolicyAllows(String setting, long value) throws Exception {
+        List<Long> indexes = archiveLog(Map.of(setting, value));
+
+        assertThat(runExpire(indexes.get(4)).expectExitCode(2).errors())
+                .contains("the retention policy keeps the entries of shard 0 from 1970-01-01T00:00:04Z on");
+        assertThat(SegmentFiles.list(archive).getFirst().firstHeight()).isOne();
+
+        runExpire(indexes.get(1)).expectExitCode(0);
+        assertThat(runOffline("verify log", archive).expectExitCode(0).output()).contains("expired by member-0");
+        assertThat(runGoVerifier("log", archive)).contains("member-0 expired");
+
+        deleteWithRecord(indexes.get(5), chain.getState().getConfigurations());
+        assertThat(runOffline("verify log", archive).expectExitCode(1).errors()).contains("forbidden deletion");
+        assertThat(runGoVerifier("log", archive)).contains("does not allow the expiry");
+    }
+
+    @Test
+    void aDeletionWithoutARecordPassesOnlyAfterTheRetention() throws Exception {
+        List<Long> indexes = archiveLog(Map.of("retention_millis", 2000L));
+
+        deleteSegments(indexes.get(2));
+        assertThat(runOffline("verify log", archive).expectExitCode(0).output())
+                .contains("expired under the retention policy");
+        assertThat(runGoVerifier("log", archive)).contains("the retention policy expired");
+
+        deleteSegments(indexes.get(5));
+        assertThat(runOffline("verify log", archive).expectExitCode(1).errors()).contains("missing segment");
+        assertThat(runGoVerifier("log", archive)).contains("no segment holds");
+    }
+
+    @Test
+    void aRecordThatClaimsToPrecedeThePolicyIsAWarning() throws Exception {
+        appendBlocks(chain, 12);
+        ConfigurationChain earlier = chain.getState().getConfigurations();
+        archiveLog(Map.of("retention_millis", 1_000_000L));
+
+        deleteWithRecord(100, earlier);
+
+        assertThat(runOffline("verify log", archive).expectExitCode(0).errors())
+                .contains("the current retention policy would forbid the expiry by member-0");
+    }
+
+    private List<Long> archiveLog(Map<String, Long> settings) throws Exception {
+        chain.appendRecords(List.of(chain.signSettings(settings)));
+        return archiveSixWindows();
+    }
+
+    private Auditlog.Result runExpire(long index) throws Exception {
+        Path keyFile = new MemberDirectory(root.resolve("member")).getAdminKeyFile();
+        Files.createDirectories(keyFile.getParent());
+        AtomicFiles.writePrivate(keyFile, cluster.adminKeys.getFirst().exportPrivateKey());
+        return runOnArchive(
+                "expire --delete --shard=0", "--before-index", index, "--directory", root.resolve("member"));
+    }
+
+    /** Does what a member with a modified program can. */
+    private void deleteWithRecord(long index, ConfigurationChain configurations) throws Exception {
+        deleteSegments(index);
+        long height = SegmentFiles.list(archive).getFirst().firstHeight() - 1;
+        Expiry expiry =
+                Expiry.sign(chain.certify(height), configurations, 0, cluster.adminKeys.getFirst(), Instant.EPOCH);
+        Files.writeString(archive.resolve(expiry.getArchiveKey()), expiry.text());
+    }
+
+    private void deleteSegments(long index) throws Exception {
+        for (SegmentFile file : SegmentFiles.list(archive)) {
+            if (Objects.requireNonNull(file.range()).endIndex() <= index) {
+                Files.delete(file.path());
+            }
+        }
+    }
+}
