@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -38,16 +40,16 @@ final class AccountingRow {
         EventTree tree = Objects.requireNonNull(EventTree.parseOnlyEvent(extraction));
         JsonNode resource = tree.resource();
         List<PatientId> patients = extraction.events().getFirst().patients();
-        List<PatientId> shown = patients.stream()
-                .filter(patient -> patientKeys.isEmpty() || patientKeys.contains(patient.key()))
-                .toList();
+        Set<String> allKeys = patients.stream().map(PatientId::key).collect(Collectors.toSet());
+        Set<String> shownKeys = patientKeys.isEmpty() ? allKeys : addAliases(tree, patientKeys);
+        List<PatientId> shown = patients.stream().filter(patient -> shownKeys.contains(patient.key())).toList();
         int hiddenCount = patients.size() - shown.size();
         return Stream.of(
                         formatTime(event, resource, zone),
                         joinTexts(EventTree.selectElements(resource, "agent").stream()
                                 .filter(agent -> hiddenCount == 0
-                                        || !namesPatient(tree, agent, patients)
-                                        || namesPatient(tree, agent, shown))
+                                        || !namesPatient(tree, agent, allKeys)
+                                        || namesPatient(tree, agent, shownKeys))
                                 .map(agent -> describeParticipant(tree, agent))),
                         joinTexts(Stream.concat(
                                 selectTexts(resource, "action").map(code -> ACTIONS.getOrDefault(code, code)),
@@ -62,7 +64,7 @@ final class AccountingRow {
                         hiddenCount > 0
                                 ? "(not shown: it may concern others)"
                                 : joinTexts(EventTree.selectElements(resource, "entity").stream()
-                                        .filter(entity -> !namesPatient(tree, entity, patients))
+                                        .filter(entity -> !namesPatient(tree, entity, allKeys))
                                         .map(entity -> describeParticipant(tree, entity))),
                         joinTexts(selectTexts(resource, "outcome", "outcome.code.code")
                                 .map(code -> OUTCOMES.getOrDefault(code, code))),
@@ -91,11 +93,23 @@ final class AccountingRow {
                 : stated;
     }
 
-    private static boolean namesPatient(EventTree tree, JsonNode participant, List<PatientId> patients) {
-        return listIds(tree, participant)
-                .anyMatch(id -> patients.stream()
-                        .anyMatch(patient ->
-                                patient.key().equals(PatientId.parse(id).key())));
+    /** Returns {@code keys} and the other ids that an event gives in the same reference, such as a record number. */
+    private static Set<String> addAliases(EventTree tree, List<String> keys) {
+        Set<String> queried = Set.copyOf(keys);
+        Set<String> aliases = new HashSet<>(keys);
+        Stream.of("entity", "agent")
+                .flatMap(path -> EventTree.selectElements(tree.resource(), path).stream())
+                .filter(participant -> namesPatient(tree, participant, queried))
+                .forEach(participant -> listKeys(tree, participant).forEach(aliases::add));
+        return aliases;
+    }
+
+    private static boolean namesPatient(EventTree tree, JsonNode participant, Set<String> keys) {
+        return listKeys(tree, participant).anyMatch(keys::contains);
+    }
+
+    private static Stream<String> listKeys(EventTree tree, JsonNode participant) {
+        return listIds(tree, participant).map(id -> PatientId.parse(id).key());
     }
 
     private static String describeParticipant(EventTree tree, JsonNode participant) {

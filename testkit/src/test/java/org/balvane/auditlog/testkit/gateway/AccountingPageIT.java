@@ -27,7 +27,7 @@ final class AccountingPageIT {
                     .replace("\"requestor\"", "\"name\":\"" + HOSTILE_NAME + "\",\"requestor\""),
             FhirSearchIT.createEvent(
                     "b", 2, "Practitioner/5", List.of("Patient/17", "Patient/neighbor", "Observation/private")),
-            FhirSearchIT.createEvent("c", 3, "Practitioner/4", List.of("Patient/18")));
+            FhirSearchIT.createEvent("c", 3, "Practitioner/4", List.of("Patient/18", "Observation/own")).replace("\"Patient/18\"", "\"Patient/18\",\"identifier\":{\"value\":\"0042\"}"));
 
     @TempDir
     private static Path root;
@@ -73,6 +73,13 @@ final class AccountingPageIT {
         assertThat(csv).contains("\"'" + HOSTILE_NAME, "04:00:00 -06:00");
         assertThat(List.of(page.html(), csv))
                 .allSatisfy(text -> assertThat(text).contains("1 other patient").doesNotContain("neighbor", "private"));
+    }
+
+    @Test
+    void aRecordNumberBesideAnIdIsNoOtherPatient() throws Exception {
+        Document page = Jsoup.parse(submitForm("patient=%7C0042").body());
+
+        assertThat(page.select("tbody td").eachText()).contains("Patient/18; 0042", "Observation/own");
     }
 
     @Test
