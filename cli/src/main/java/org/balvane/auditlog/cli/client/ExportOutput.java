@@ -59,7 +59,8 @@ final class ExportOutput implements Closeable {
             printed = printed.withNextIndex(shard, endIndex);
             isClosed = false;
         } catch (StandardOutput.BrokenPipeException e) {
-            throw new IOException("the consumer closed standard output; " + cursorFile + " is at the last page that it was sent", e);
+            throw new IOException(
+                    "the consumer closed standard output; " + cursorFile + " is at the last page that it was sent", e);
         } finally {
             printLock.unlock();
         }

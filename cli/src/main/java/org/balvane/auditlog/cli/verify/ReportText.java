@@ -107,7 +107,7 @@ final class ReportText {
 
     private static String describeScope(AuditReport report) {
         String omitted = report.shards().stream()
-                .filter(shard -> !shard.complete())
+                .filter(shard -> !shard.complete() && (report.period() == null || shard.firstIndex() > 0))
                 .map(shard -> "shard " + shard.shard() + " before index " + shard.firstIndex())
                 .collect(Collectors.joining(", "));
         String log = "the log" + (report.period() == null ? "" : " " + describePeriod(report.period()))

@@ -1,13 +1,13 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.event.EventExtractor;
@@ -42,7 +42,9 @@ final class AccountingRow {
         List<PatientId> patients = extraction.events().getFirst().patients();
         Set<String> allKeys = patients.stream().map(PatientId::key).collect(Collectors.toSet());
         Set<String> shownKeys = patientKeys.isEmpty() ? allKeys : addAliases(tree, patientKeys);
-        List<PatientId> shown = patients.stream().filter(patient -> shownKeys.contains(patient.key())).toList();
+        List<PatientId> shown = patients.stream()
+                .filter(patient -> shownKeys.contains(patient.key()))
+                .toList();
         int hiddenCount = patients.size() - shown.size();
         return Stream.of(
                         formatTime(event, resource, zone),

@@ -55,9 +55,8 @@ final class FhirSearchRequest {
                         references.stream()
                                 .flatMap(value -> splitAlternatives("patient", value).stream())
                                 .map(value -> value.matches("[A-Za-z0-9.-]+") ? "Patient/" + value : value),
-                        identifiers.stream()
-                                .flatMap(value -> splitAlternatives("patient.identifier", value).stream()))
-.map(value -> value.startsWith("|") ? value.substring(1) : value)
+                        identifiers.stream().flatMap(value -> splitAlternatives("patient.identifier", value).stream()))
+                .map(value -> value.startsWith("|") ? value.substring(1) : value)
                 .map(Bytes::fromUtf8)
                 .toList();
         List<EventCriterion> criteria = new ArrayList<>();

@@ -27,7 +27,8 @@ final class AccountingPageIT {
                     .replace("\"requestor\"", "\"name\":\"" + HOSTILE_NAME + "\",\"requestor\""),
             FhirSearchIT.createEvent(
                     "b", 2, "Practitioner/5", List.of("Patient/17", "Patient/neighbor", "Observation/private")),
-            FhirSearchIT.createEvent("c", 3, "Practitioner/4", List.of("Patient/18", "Observation/own")).replace("\"Patient/18\"", "\"Patient/18\",\"identifier\":{\"value\":\"0042\"}"));
+            FhirSearchIT.createEvent("c", 3, "Practitioner/4", List.of("Patient/18", "Observation/own"))
+                    .replace("\"Patient/18\"", "\"Patient/18\",\"identifier\":{\"value\":\"0042\"}"));
 
     @TempDir
     private static Path root;
