@@ -11,6 +11,7 @@ const (
 	firstVersionWithReported        = 4
 	firstVersionWithExtension       = 4
 	firstVersionWithMemberChanges   = 4
+	firstVersionWithComplaints      = 4
 	genesisVersionPrefix            = "ledger-version"
 )
 

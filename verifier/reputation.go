@@ -25,6 +25,8 @@ type memberReputation struct {
 	isBanned     bool
 	strikeCount  int
 	strikeWindow int
+	// fullBudgetWindow is the first window with a full budget of complaints. It has a section of its own.
+	fullBudgetWindow int
 }
 
 // backoff spaces the handovers of one cause.
@@ -82,7 +84,7 @@ func (d *decoder) readReputation(memberCount int) *reputation {
 		}),
 		readList(d, uint64(memberCount), (*decoder).readInt64),
 		readList(d, uint64(memberCount), func(d *decoder) memberReputation {
-			return memberReputation{d.readScore(), d.readBool(), int(d.readUnsigned(1, maximumStrikeCount)), d.readInt64()}
+			return memberReputation{d.readScore(), d.readBool(), int(d.readUnsigned(1, maximumStrikeCount)), d.readInt64(), 0}
 		}),
 		d.readScore(), d.readInt64(), d.readBackoff(), d.readInt64(), memberSet{},
 	}

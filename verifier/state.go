@@ -87,6 +87,9 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	if s.ledgerVersion >= firstVersionWithMemberChanges {
 		expectedCount++
 	}
+	if s.ledgerVersion >= firstVersionWithComplaints {
+		expectedCount++
+	}
 	require(len(sections) == expectedCount, "the state has %d sections, expected %d", len(sections), expectedCount)
 	for d := (&decoder{sections[1]}); len(d.remaining) > 0; {
 		shard := d.readInt64()
@@ -106,6 +109,9 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	}
 	if s.ledgerVersion >= firstVersionWithMemberChanges && len(sections[memberSectionsEnd+3]) > 0 {
 		s.pending = decodeAll(sections[memberSectionsEnd+3], (*decoder).readPendingChange)
+	}
+	if s.ledgerVersion >= firstVersionWithComplaints {
+		decodeAll(sections[memberSectionsEnd+4], s.reputation.readComplaintBudgets)
 	}
 	for member, section := range sections[3+2*memberCount : memberSectionsEnd] {
 		for d := (&decoder{section}); len(d.remaining) > 0; {

@@ -50,6 +50,9 @@ func (s *shardState) encodeSections() (sections [][]byte) {
 	if s.ledgerVersion >= firstVersionWithMemberChanges {
 		sections = append(sections, s.pending.encodeSection())
 	}
+	if s.ledgerVersion >= firstVersionWithComplaints {
+		sections = append(sections, s.reputation.encodeComplaintBudgets())
+	}
 	return sections
 }
 
@@ -89,7 +92,8 @@ func (s *shardState) verifySummary(header *blockHeader, p *payload, successor in
 	}
 
 	hasContent := len(p.records) > 0 || len(p.bundles) > 0
-	needsVerdict := hasContent && header.handover != handoverConfiguration && r.applyVerdictRule(header.leader, eligible)
+	needsVerdict := hasContent && header.handover != handoverConfiguration &&
+		(r.applyVerdictRule(header.leader, eligible) || s.ledgerVersion >= firstVersionWithComplaints && r.applyComplaintRule(header, p))
 	require(needsVerdict == (header.handover == handoverVerdict), "handover %d does not fit the scores", header.handover)
 	require(header.handover != handoverRollback || r.window >= r.termStartWindow+minimumRenewalPeriod,
 		"the term began in window %d, and cannot be renewed in window %d", r.termStartWindow, r.window)

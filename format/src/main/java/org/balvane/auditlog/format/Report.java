@@ -15,6 +15,11 @@ public record Report(int observer, Observation observation, Signature signature)
                 && committee.isSignedBy(observer, getSignedMessage(committee.origin(), observation), signature);
     }
 
+    /** Returns whether a follower calls the leader of {@code leadership} slow. */
+    public boolean isComplaintAbout(Leadership leadership) {
+        return observation.leaderSlow() && observation.term() == leadership.term() && observer != leadership.leader();
+    }
+
     private static Bytes getSignedMessage(Origin origin, Observation observation) {
         return Domain.REPORT.createEncoder(origin).write(observation).toBytes();
     }

@@ -26,7 +26,9 @@ public enum LedgerRule {
     /** Members certify the key indexes of ranges, and their custody of coded ones. */
     CERTIFIED_RANGES(4),
     /** A successor may change the voters, after it has been pending. */
-    MEMBER_CHANGES(4);
+    MEMBER_CHANGES(4),
+    /** One member's report that calls the leader slow ends the term, within that member's {@link ComplaintBudget}. */
+    COMPLAINTS(4);
 
     private final int firstVersion;
     private final int lastVersion;

@@ -291,6 +291,16 @@ public final class LedgerState {
         return contents.reputation().canRenewTerm();
     }
 
+    /** Returns whether {@code member} has used up its {@link ComplaintBudget}. */
+    public boolean isComplaintBudgetSpent(int member) {
+        return !contents.reputation().hasComplaintBudget(member);
+    }
+
+    /** Returns whether a complaint by {@code member} in the next block would end this state's term. */
+    public boolean acceptsComplaint(int member) {
+        return isActive(LedgerRule.COMPLAINTS) && contents.reputation().acceptsComplaint(member);
+    }
+
     /** Returns the first candidate after a child block with the flag REMOTE, or -1 if that flag would be invalid. */
     public int findCentralSuccessor() {
         return header.handover() == Handover.NONE

@@ -9,9 +9,11 @@ import org.balvane.auditlog.format.Encoder;
  *
  * @param strikeCount the number of strikes as of {@code strikeWindow}
  * @param strikeWindow the window of the newest strike
+ * @param complaints stored in a state section of its own
  */
-record MemberReputation(Score score, boolean banned, int strikeCount, long strikeWindow) implements Encodable {
-    static final MemberReputation INITIAL = new MemberReputation(Score.INITIAL, false, 0, 0);
+record MemberReputation(Score score, boolean banned, int strikeCount, long strikeWindow, ComplaintBudget complaints)
+        implements Encodable {
+    static final MemberReputation INITIAL = new MemberReputation(Score.INITIAL, false, 0, 0, ComplaintBudget.FULL);
     static final int FIRST_SUSPENSION_WINDOW_COUNT = 300;
     static final int DAY_WINDOW_COUNT = 43_200;
     /** The first count at which the suspension reaches a day. */
@@ -19,7 +21,11 @@ record MemberReputation(Score score, boolean banned, int strikeCount, long strik
 
     static MemberReputation readFrom(Decoder decoder) {
         return new MemberReputation(
-                Score.readFrom(decoder), decoder.readBoolean(), decoder.readU8(), decoder.readU64());
+                Score.readFrom(decoder),
+                decoder.readBoolean(),
+                decoder.readU8(),
+                decoder.readU64(),
+                ComplaintBudget.FULL);
     }
 
     /** Returns the strike count at {@code window}: one strike expires per day without a new one. */
@@ -39,15 +45,20 @@ record MemberReputation(Score score, boolean banned, int strikeCount, long strik
     }
 
     MemberReputation withScore(Score newScore) {
-        return new MemberReputation(newScore, banned, strikeCount, strikeWindow);
+        return new MemberReputation(newScore, banned, strikeCount, strikeWindow, complaints);
     }
 
     MemberReputation withBan() {
-        return new MemberReputation(score, true, strikeCount, strikeWindow);
+        return new MemberReputation(score, true, strikeCount, strikeWindow, complaints);
     }
 
     MemberReputation withStrike(long window) {
-        return new MemberReputation(score, banned, Math.min(MAX_STRIKE_COUNT, getStrikeCount(window) + 1), window);
+        return new MemberReputation(
+                score, banned, Math.min(MAX_STRIKE_COUNT, getStrikeCount(window) + 1), window, complaints);
+    }
+
+    MemberReputation withComplaints(ComplaintBudget newComplaints) {
+        return new MemberReputation(score, banned, strikeCount, strikeWindow, newComplaints);
     }
 
     @Override

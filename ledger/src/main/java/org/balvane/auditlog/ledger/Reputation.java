@@ -94,6 +94,38 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
         return new Reputation(windows, members, policy.withHandover(windows.openWindow()));
     }
 
+    boolean hasComplaintBudget(int member) {
+        return members.get(member).complaints().isAvailable(windows.openWindow());
+    }
+
+    /** A term lasts until a window has closed, so that complaints end at most one term per window. */
+    boolean acceptsComplaint(int member) {
+        return windows.openWindow() > policy.termStartWindow() && hasComplaintBudget(member);
+    }
+
+    Reputation withComplaint(int complainant) {
+        return updateMember(
+                complainant, member -> member.withComplaints(member.complaints().withComplaint(windows.openWindow())));
+    }
+
+    Section encodeComplaintBudgets() {
+        Encoder encoder = new Encoder(members.size() * Long.BYTES);
+        members.forEach(member -> encoder.write(member.complaints()));
+        return new Section(encoder.toBytes());
+    }
+
+    /** The inverse of {@link #encodeComplaintBudgets}. */
+    Reputation withComplaintBudgets(Section section) {
+        return Decoder.decode(
+                section.getBytes(),
+                decoder -> new Reputation(
+                        windows,
+                        members.stream()
+                                .map(member -> member.withComplaints(ComplaintBudget.readFrom(decoder)))
+                                .toList(),
+                        policy));
+    }
+
     Reputation updateMember(int member, UnaryOperator<MemberReputation> update) {
         List<MemberReputation> updated = new ArrayList<>(members);
         updated.set(member, update.apply(members.get(member)));

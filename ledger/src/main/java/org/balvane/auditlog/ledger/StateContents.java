@@ -96,7 +96,9 @@ record StateContents(
         int reportedIndex = cutoffsIndex + (hasCutoffs ? 1 : 0);
         boolean hasPending = LedgerRule.MEMBER_CHANGES.isActiveIn(version);
         int pendingIndex = reportedIndex + (hasReported ? 1 : 0);
-        int sectionCount = pendingIndex + (hasPending ? 1 : 0);
+        boolean hasComplaints = LedgerRule.COMPLAINTS.isActiveIn(version);
+        int complaintsIndex = pendingIndex + (hasPending ? 1 : 0);
+        int sectionCount = complaintsIndex + (hasComplaints ? 1 : 0);
         FormatException.checkRange("section count", sections.size(), sectionCount, sectionCount);
         if (!rules.equals(encodeRules(configurations, version))) {
             throw new VerificationException("the snapshot's configurations end at epoch " + configurations.getEpoch()
@@ -110,14 +112,14 @@ record StateContents(
                     sections.get(index + 1),
                     hasRevocations ? sections.get(firstRevocationIndex + member) : Section.EMPTY));
         }
+        Reputation reputation = Decoder.decode(
+                sections.get(REPUTATION_SECTION_INDEX).getBytes(), decoder -> Reputation.readFrom(decoder, slotCount));
         return new StateContents(
                 origin,
                 version,
                 configurations,
                 AnchorTable.fromSection(sections.get(1)),
-                Decoder.decode(
-                        sections.get(REPUTATION_SECTION_INDEX).getBytes(),
-                        decoder -> Reputation.readFrom(decoder, slotCount)),
+                hasComplaints ? reputation.withComplaintBudgets(sections.get(complaintsIndex)) : reputation,
                 hasCentrality
                         ? Centrality.fromSection(sections.get(centralityIndex), slotCount)
                         : Centrality.createInitial(slotCount, 0),
@@ -160,6 +162,9 @@ record StateContents(
         }
         if (LedgerRule.MEMBER_CHANGES.isActiveIn(version)) {
             sections.add(pending == null ? Section.EMPTY : pending.section());
+        }
+        if (LedgerRule.COMPLAINTS.isActiveIn(version)) {
+            sections.add(reputation.encodeComplaintBudgets());
         }
         return sections;
     }

@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignatureCheck;
 import org.balvane.auditlog.format.SignatureVerifier;
 import org.balvane.auditlog.format.VerificationException;
@@ -182,6 +183,7 @@ final class Transition {
         Handover requiredHandover = Handover.NONE;
         // If all members are banned, no successor would do better.
         boolean leaderExcluded = !gate.eligible().isEmpty() && !gate.eligible().contains(leadership.leader());
+        int complainant = findComplainant();
         if (closesEpoch()) {
             requiredHandover = Handover.CONFIGURATION;
         } else if (leaderExcluded && gate.banned().contains(leadership.leader())) {
@@ -189,9 +191,25 @@ final class Transition {
         } else if (reputation.policy().isHandoverDue(reputation.windows().openWindow(), leaderExcluded)) {
             requiredHandover = Handover.VERDICT;
             next = contents.withReputation(reputation.withVerdictHandover());
+        } else if (complainant >= 0) {
+            requiredHandover = Handover.VERDICT;
+            next = contents.withReputation(reputation.withComplaint(complainant));
         }
         MerkleFrontier frontier = appendLeaves();
         return new Result(next, frontier, next.summarize(frontier, gate), requiredHandover);
+    }
+
+    /** Returns the first member whose complaint in this block ends the term, or -1. */
+    private int findComplainant() {
+        for (ControlRecord record : records) {
+            if (record instanceof Report report
+                    && report.isComplaintAbout(leadership)
+                    && LedgerRule.COMPLAINTS.isActiveIn(contents.version())
+                    && contents.reputation().acceptsComplaint(report.observer())) {
+                return report.observer();
+            }
+        }
+        return -1;
     }
 
     /** Returns the leader if it is already leading and eligible, so that an exclusion that frees up does not move to it. */

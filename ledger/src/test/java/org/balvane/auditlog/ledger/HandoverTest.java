@@ -19,9 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class HandoverTest {
-    private final TestCluster cluster = new TestCluster(4, 1);
-    private final TestChain chain = new TestChain(cluster, 0);
-    private final TestReports reports = new TestReports(cluster, chain);
+    private TestCluster cluster = new TestCluster(4, 1);
+    private TestChain chain = new TestChain(cluster, 0);
+    private TestReports reports = new TestReports(cluster, chain);
 
     HandoverTest() {
         chain.startTerm(0);
@@ -84,6 +84,7 @@ class HandoverTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "1, 3"})
     void onlyTheSameLeaderKeepsTheTurnaroundScoreAfterARollback(int nextLeader, int expectedWindowCount) {
+        reports.spendComplaints(MemberSet.ofAll(4));
         reports.appendWindows(15, MemberSet.EMPTY);
         chain.appendRecords(signSlowWindow());
         chain.appendRecords(signSlowWindow());
@@ -134,6 +135,12 @@ class HandoverTest {
 
     @Test
     void spacingDoublesWhileEveryLeaderIsSlowAndResetsAfterAHealthyPeriod() {
+        // The test outlasts the refill of a budget, so it needs a version without complaints.
+        cluster = TestCluster.createAtLedgerVersion(3, 4, 1);
+        chain = new TestChain(cluster, 0);
+        reports = new TestReports(cluster, chain);
+        chain.startTerm(0);
+
         List<Integer> termLengths = Stream.generate(() -> countWindowsUntilHandover(this::signSlowWindow))
                 .limit(7)
                 .toList();

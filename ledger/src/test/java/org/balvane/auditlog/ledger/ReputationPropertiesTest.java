@@ -26,7 +26,8 @@ class ReputationPropertiesTest {
     void liarsAndOmissionsNeverHarmHealthyMembersOrHelpALaggingOne(
             @ForAll @IntRange(min = 4, max = 100) int memberCount, @ForAll long seed) {
         Random random = new Random(seed);
-        TestCluster cluster = new TestCluster(memberCount, 1);
+        // From version 4 on, the liars could end some terms by complaints.
+        TestCluster cluster = TestCluster.createAtLedgerVersion(3, memberCount, 1);
         TestChain chain = new TestChain(cluster, 0);
         TestReports reports = new TestReports(cluster, chain);
         int honestCount = memberCount - cluster.chain.getNewest().getFaultLimit();
@@ -88,7 +89,8 @@ class ReputationPropertiesTest {
                         new Score(random.nextInt(90), random.nextBoolean()),
                         random.nextDouble() < banRate,
                         random.nextInt(3),
-                        random.nextInt(1000)))
+                        random.nextInt(1000),
+                        ComplaintBudget.FULL))
                 .limit(memberCount)
                 .toList();
         Gate gate = Gate.compute(members, MemberSet.ofAll(members.size()), 1000, faultLimit, MemberSet.EMPTY);

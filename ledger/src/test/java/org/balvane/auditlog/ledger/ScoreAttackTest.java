@@ -55,6 +55,7 @@ class ScoreAttackTest {
     @Test
     void liarsAndEightLossyLinksCannotLowerAScoreOrDeposeTheLeader() {
         MemberSet accusers = LIARS.union(MemberSet.select(18, member -> member >= 10));
+        reports.spendComplaints(accusers);
         for (int window = 0; window < 10; window++) {
             chain.appendRecords(Stream.concat(
                             sign(accusers, VICTIM.with(0), true).stream(),

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
@@ -29,6 +30,22 @@ public final class TestReports {
     /** Returns the reading of a correct clock at the end of the open window. */
     public long getClockMillis() {
         return START_MILLIS + getOpenWindow() * LedgerState.WINDOW_MILLIS;
+    }
+
+    /** Spends every complaint of {@code members}, so that their reports count only toward a majority. Member 0 leads afterwards. */
+    public void spendComplaints(MemberSet members) {
+        for (int member : members) {
+            while (!chain.getState().isComplaintBudgetSpent(member)) {
+                chain.append(List.of(), List.of(), Handover.OPERATOR);
+                chain.startTerm(member == 0 ? 1 : 0);
+                appendWindows(1, MemberSet.EMPTY);
+                chain.appendRecords(List.of(sign(member, MemberSet.EMPTY, true, getClockMillis())));
+                chain.startTerm(0);
+                chain.appendRecords(signWindow(_ -> MemberSet.EMPTY).stream()
+                        .filter(report -> report.observer() != member)
+                        .toList());
+            }
+        }
     }
 
     /** Returns every member's report; each rates as fresh the members that {@code getLagging} does not name. */

@@ -22,19 +22,19 @@ import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.timing.RecentMinimum;
 import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** The home node's part: admits bundles, sends them to the leader, and keeps them until they are checkpointed. */
 public final class Forwarder {
-    /** What a node holds for one other member: its clients' bundles as their home node, or its node's escalations. */
+    /** What a node holds for one other member as the home node of its clients. */
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
     /** What each other member may queue however much the rest hold: above the weight of any bundle of the client library. */
@@ -43,8 +43,12 @@ public final class Forwarder {
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
 
-    /** The bundle of a producer that the log could take next, and how long ago it arrived and was first sent to a leader. Time behind a gap or an earlier run does not count. */
-    record Backlog(Bundle bundle, long queuedAgeMillis, long sentAgeMillis) {}
+    /** The bundle of a producer that the log could take next, and how long ago it arrived and was first sent to a leader. Time behind a gap or an earlier run does not count.  */
+    record Backlog(Bundle bundle, long queuedAgeMillis, long sentAgeMillis) {
+        int getMember() {
+            return bundle.getProducer().member();
+        }
+    }
 
     /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
     private static final class Window {
@@ -74,7 +78,6 @@ public final class Forwarder {
     private long sharedInitialBytes = Limits.MAX_PAYLOAD_BYTES;
 
     private long totalWeight;
-    private long servedMillis;
     private @Nullable Election election;
 
     public Forwarder(
@@ -241,11 +244,7 @@ public final class Forwarder {
                 queue.blockedMillis = context.getTimeMillis();
             }
             queue.removeThrough(nextSequence);
-            if (producer.member() == context.self
-                    && window.outstandingBytes < bytesBefore
-                    && nextSequence > queue.escalatedEnd.nextSequence()) {
-                servedMillis = context.getTimeMillis();
-            }
+
             window.limit.recordDelivery(
                     context.getTimeMillis(), bytesBefore - window.outstandingBytes, getPeriodMillis());
             if (isNewEpoch
@@ -280,55 +279,12 @@ public final class Forwarder {
         return backlogs;
     }
 
-    /**
-     * Returns about {@code byteLimit} bytes that arrived by {@code queuedBeforeMillis}. They continue the earlier
-     * escalations of {@code producer}, or {@code state} if that is further.
-     */
-    @Nullable
-    Escalation createEscalation(ProducerId producer, LedgerState state, long queuedBeforeMillis, long byteLimit) {
+    /** Returns about {@code byteLimit} bytes that continue the log. {@code producer} must have a backlog. */
+    Escalation createEscalation(ProducerId producer, long byteLimit) {
         ProducerQueue queue = Objects.requireNonNull(queues.get(producer));
-        ProducerState start = state.getProducerState(producer);
-        // The block after which the escalations began may have been abandoned.
-        boolean isContinued = queue.escalatedFirstSequence <= start.nextSequence()
-                && start.nextSequence() < queue.escalatedEnd.nextSequence();
-        List<Bundle> run = (isContinued
-                        ? queue.findRunAfter(queue.escalatedEnd, byteLimit)
-                        : queue.findRun(state, producer, byteLimit))
-                .stream()
-                        .takeWhile(
-                                bundle -> Objects.requireNonNull(queue.findByEnd(bundle.getEndSequence())).queuedMillis
-                                        <= queuedBeforeMillis)
-                        .toList();
-        if (run.isEmpty()) {
-            return null;
-        }
-        queue.escalatedFirstSequence = isContinued ? queue.escalatedFirstSequence : start.nextSequence();
-        queue.escalatedEnd = run.getLast().getEnd();
-        return new Escalation(Objects.requireNonNull(queue.certificate), Bundle.concatenate(run));
-    }
-
-    /** Returns whether the log lacks a bundle that this node has escalated. */
-    boolean hasOpenEscalation() {
-        return queues.entrySet().stream().anyMatch(entry -> isEscalated(entry.getKey(), entry.getValue()));
-    }
-
-    /** Returns the weight of the escalated bundles that the log lacks. */
-    long sumEscalatedWeight() {
-        return queues.values().stream()
-                .flatMap(queue -> queue.getAfter(queue.escalatedFirstSequence).stream()
-                        .takeWhile(queued -> queued.bundle.getEndSequence() <= queue.escalatedEnd.nextSequence()))
-                .mapToLong(QueuedBundle::getWeight)
-                .sum();
-    }
-
-    /** Makes the next escalations begin at the log again. */
-    void resetEscalations() {
-        queues.values().forEach(queue -> queue.escalatedEnd = ProducerState.INITIAL);
-    }
-
-    private boolean isEscalated(ProducerId producer, ProducerQueue queue) {
-        return queue.escalatedEnd.nextSequence()
-                > tree.getRoot().getProducerState(producer).nextSequence();
+        return new Escalation(
+                Objects.requireNonNull(queue.certificate),
+                Bundle.concatenate(queue.findRun(tree.getRoot(), producer, byteLimit)));
     }
 
     /** Sends a verified bundle to the current leader, if there is one. */
@@ -343,18 +299,6 @@ public final class Forwarder {
         } else if (votes.getLeader() >= 0) {
             context.send(votes.getLeader(), forward);
         }
-    }
-
-    /** Treats {@code escalation} like a bundle that {@code origin} has forwarded. */
-    void queueIfLeading(int origin, Escalation escalation) {
-        pool.add(
-                origin,
-                new Forward(context.getEpoch(), votes.getTerm(), escalation.certificate(), escalation.bundle()));
-    }
-
-    /** Returns when the log last took a bundle of this node's member that had not been escalated. */
-    long getServedMillis() {
-        return servedMillis;
     }
 
     boolean isAppendable(ProducerId producer, ClientCertificate certificate) {

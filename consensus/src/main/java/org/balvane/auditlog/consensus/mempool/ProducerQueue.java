@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -33,14 +32,8 @@ final class ProducerQueue {
     /** At a home node: the bytes that the leader may still request again. */
     long requestCreditBytes;
 
-    /** At a home node: the end of the bundles that it has escalated. */
-    ProducerState escalatedEnd = ProducerState.INITIAL;
-
     /** At the leader: when it last asked this queue's sender to fill a gap. Another sender's gap may be forged. */
     long gapRequestedMillis = Context.NEVER;
-
-    /** At a home node: where the consecutive escalations up to {@link #escalatedEnd} begin. */
-    long escalatedFirstSequence;
 
     /** At a home node: when the first bundle was last behind a gap or the end of a run, where no leader could take it. */
     long blockedMillis = Context.NEVER;
@@ -90,24 +83,15 @@ final class ProducerQueue {
 
     /** Returns consecutive bundles that continue {@code producer} in {@code ledger}, up to {@code byteLimit} and the entries of one block. */
     List<Bundle> findRun(LedgerState ledger, ProducerId producer, long byteLimit) {
-        return findRun(ledger.getProducerState(producer), ledger::findContinuation, byteLimit);
-    }
-
-    /** Like {@link #findRun(LedgerState, ProducerId, long)}, from the end of an earlier run. */
-    List<Bundle> findRunAfter(ProducerState runEnd, long byteLimit) {
-        return findRun(runEnd, bundle -> bundle.findContinuation(runEnd), byteLimit);
-    }
-
-    /** A run is concatenated, so only its first bundle may have a session nonce. */
-    private List<Bundle> findRun(ProducerState state, Function<Bundle, @Nullable Bundle> findFirst, long byteLimit) {
         List<Bundle> run = new ArrayList<>();
-        ProducerState end = state;
+        ProducerState end = ledger.getProducerState(producer);
         long byteCount = 0;
-        long lastEndSequence = state.nextSequence() + Limits.MAX_BLOCK_ENTRY_COUNT;
+        long lastEndSequence = end.nextSequence() + Limits.MAX_BLOCK_ENTRY_COUNT;
         for (QueuedBundle queued : bundlesByEnd
-                .subMap(state.nextSequence(), false, lastEndSequence, true)
+                .subMap(end.nextSequence(), false, lastEndSequence, true)
                 .values()) {
-            Bundle next = run.isEmpty() ? findFirst.apply(queued.bundle) : queued.bundle.findContinuation(end);
+            // A run is concatenated, so only its first bundle may have a session nonce.
+            Bundle next = run.isEmpty() ? ledger.findContinuation(queued.bundle) : queued.bundle.findContinuation(end);
             if (next != null) {
                 run.add(next);
                 end = next.getEnd();

@@ -13,9 +13,6 @@ final class QueuedBundle {
 
     long firstSentMillis = Long.MAX_VALUE;
 
-    /** For an escalation: whether the {@link EscalationBroadcast} has delivered it to all honest nodes. */
-    boolean isDelivered;
-
     QueuedBundle(Bundle bundle, long queuedMillis) {
         this.bundle = bundle;
         this.queuedMillis = queuedMillis;

@@ -184,9 +184,8 @@ public final class RecordPool {
             }
 
             @Override
-            public long offerToLeader(LedgerState tip, long sentBeforeMillis, long byteLimit) {
+            public void offerToLeader() {
                 context.send(votes.getLeader(), new RecordOffer(record));
-                return 0;
             }
         });
     }

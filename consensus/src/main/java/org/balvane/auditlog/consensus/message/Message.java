@@ -20,7 +20,6 @@ public sealed interface Message extends Encodable
                 Forward,
                 ForwardRequest,
                 Escalation,
-                EscalationChunks,
                 RecordOffer,
                 EvidenceRequest,
                 Status,
@@ -55,7 +54,7 @@ public sealed interface Message extends Encodable
             .register(5, Forward.class, Forward::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
             .register(6, ForwardRequest.class, ForwardRequest::readFrom)
             .register(7, Escalation.class, Escalation::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
-            .register(60, EscalationChunks.class, EscalationChunks::readFrom, 2 * EscalationChunks.MAX_BATCH_BYTES)
+            // Tag 60 is retired.
             .register(8, RecordOffer.class, RecordOffer::readFrom, Limits.MAX_CONFIGURATION_BYTES)
             .register(43, EvidenceRequest.class, EvidenceRequest::readFrom)
             .register(9, Status.class, Status::readFrom)

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import org.balvane.auditlog.consensus.message.LotteryTicket;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.Convictions;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
@@ -15,11 +16,16 @@ import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.ledger.ComplaintBudget;
+import org.balvane.auditlog.ledger.LedgerRule;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the next candidate at random while terms fail, because f faulty members can be neighbors in any order that
+ * Selects the next candidate at random after a verdict and while terms fail, because f faulty members can be neighbors in any order that
  * is known in advance (journal/fourteen-stalling-leaders-miss-p8.md). The lowest output of a verifiable random function
  * wins. The tickets for a term travel during the one before, so they delay no election.
  *
@@ -27,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CandidateLottery {
     /** The ring passes this many faulty candidates within P8's time for certain, which a lottery does not. */
-    private static final int MAX_RING_FAULT_LIMIT = 4;
+    private static final int MAX_RING_FAULT_LIMIT = ComplaintBudget.CAPACITY;
 
     private static final Comparator<LotteryTicket> TICKET_ORDER = Comparator.<LotteryTicket>comparingLong(
                     ticket -> ticket.output().value())
             .thenComparingInt(LotteryTicket::member);
 
     private final Context context;
+    private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final Convictions convictions;
@@ -46,13 +53,23 @@ public final class CandidateLottery {
     private int epoch;
     private long term;
     private boolean isCancelled;
+
+    /** When this node last saw a verdict on this term, or a complaint that causes one. */
+    private long verdictMillis = Context.NEVER;
+
     private int winner = -1;
     private @Nullable LotteryTicket sentTicket;
     private long sentMillis = Context.NEVER;
 
     public CandidateLottery(
-            Context context, VoteJournal votes, CertifiedHead head, Convictions convictions, Timeouts timeouts) {
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            Convictions convictions,
+            Timeouts timeouts) {
         this.context = context;
+        this.tree = tree;
         this.votes = votes;
         this.head = head;
         this.convictions = convictions;
@@ -68,23 +85,33 @@ public final class CandidateLottery {
     }
 
     public void onTermChange() {
-        boolean isDecided = votes.isCurrent(epoch, term + 1) && hasHonestParticipant();
+        boolean isDecided = votes.isCurrent(epoch, term + 1) && isOpen() && hasHonestParticipant();
         LotteryTicket lowest = isDecided ? findLowestTicket() : null;
         winner = lowest == null ? -1 : lowest.member();
         epoch = context.getEpoch();
         term = votes.getTerm();
         isCancelled = false;
+        verdictMillis = Context.NEVER;
         clearTickets();
     }
 
-    /** Leaves the next candidate to the ring, because the current term has lasted. */
+    /** Leaves the next candidate to the ring, because the current term has lasted, unless a verdict ends it. */
     void cancel() {
         isCancelled = true;
-        clearTickets();
+    }
+
+    /** Opens the lottery as soon as a complaint arrives, so that lost tickets are relayed before the handover. */
+    public void onReport(Report report) {
+        LedgerState root = tree.getRoot();
+        if (root.getHeader().term() == term
+                && report.isComplaintAbout(root.getHeader().leadership())
+                && root.acceptsComplaint(report.observer())) {
+            verdictMillis = context.getTimeMillis();
+        }
     }
 
     public void onTicket(int sender, LotteryTicket ticket) {
-        if (!isOpen() || ticket.epoch() != epoch || ticket.term() != term + 1) {
+        if (!isHeld() || ticket.epoch() != epoch || ticket.term() != term + 1) {
             return;
         }
         participants = participants.with(sender);
@@ -99,13 +126,20 @@ public final class CandidateLottery {
         }
     }
 
-    /** Joins the lottery once failed terms have wasted a slack, as seen by this node or by some honest peer. */
+    /** Joins the lottery once a verdict ends the term or failed terms have wasted a slack, as seen by this node or by some honest peer. */
     public void advance() {
+        BlockHeader tip = tree.getTipState(term).getHeader();
+        if (tip.handover() == Handover.VERDICT
+                && tip.term() == term
+                && tree.getRoot().isActive(LedgerRule.COMPLAINTS)) {
+            verdictMillis = context.getTimeMillis();
+        }
         FailedRun run = timeouts.getRun();
         boolean isFailing = run.stalledMillis() >= TimeoutFunction.FULL_SLACK_MILLIS
                 // The ring also reaches members that are not eligible, which may be the only honest ones left.
                 && run.termCount() <= context.getCommittee().getFaultLimit();
-        if ((isFailing || hasHonestParticipant())
+        if ((hasVerdict() || isFailing || hasHonestParticipant())
+                && isHeld()
                 && isOpen()
                 && context.canVote()
                 && !participants.contains(context.self)) {
@@ -118,7 +152,8 @@ public final class CandidateLottery {
 
     /** Relays a lower ticket, so that neither a lost message nor a ticket that only some peers got splits the votes. */
     public void tick() {
-        if (participants.contains(context.self)
+        if (isOpen()
+                && participants.contains(context.self)
                 && (!Objects.equals(findLowestTicket(), sentTicket)
                         || context.getTimeMillis() - sentMillis >= timeouts.getRetransmissionMillis())) {
             broadcastLowestTicket();
@@ -127,7 +162,7 @@ public final class CandidateLottery {
 
     /** Also precedes each suspicion, so that a node that leaves the term knows the lowest tickets of a quorum. */
     void broadcastLowestTicket() {
-        sentTicket = participants.contains(context.self) ? findLowestTicket() : null;
+        sentTicket = isOpen() && participants.contains(context.self) ? findLowestTicket() : null;
         sentMillis = context.getTimeMillis();
         if (sentTicket != null) {
             context.broadcast(sentTicket);
@@ -135,9 +170,15 @@ public final class CandidateLottery {
     }
 
     private boolean isOpen() {
-        return !isCancelled
-                && votes.isCurrent(epoch, term)
-                && context.getCommittee().getFaultLimit() > MAX_RING_FAULT_LIMIT;
+        return !isCancelled || hasVerdict();
+    }
+
+    private boolean hasVerdict() {
+        return context.getTimeMillis() - verdictMillis < Timeouts.STABLE_MILLIS;
+    }
+
+    private boolean isHeld() {
+        return votes.isCurrent(epoch, term) && context.getCommittee().getFaultLimit() > MAX_RING_FAULT_LIMIT;
     }
 
     private boolean hasHonestParticipant() {

@@ -6,7 +6,6 @@ import java.util.Map;
 import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.leader.Proposer;
-import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
@@ -43,8 +42,6 @@ public final class HandoverPolicy {
     private final VoteJournal votes;
     private final NetworkEstimator estimator;
     private final Proposer proposer;
-    private final Escalator escalator;
-    private final Debouncer unexcusedBacklog = new Debouncer(LedgerState.WINDOW_MILLIS);
     private final ImpairmentHistory history = new ImpairmentHistory();
     private final Map<Integer, Long> rollbackHandoverMillis = new HashMap<>();
     private MemberSet rolledBack = MemberSet.EMPTY;
@@ -74,8 +71,7 @@ public final class HandoverPolicy {
             BlockTree tree,
             VoteJournal votes,
             NetworkEstimator estimator,
-            Proposer proposer,
-            Escalator escalator) {
+            Proposer proposer) {
         this.context = context;
         this.uplink = uplink;
         this.committer = committer;
@@ -84,7 +80,7 @@ public final class HandoverPolicy {
         this.votes = votes;
         this.estimator = estimator;
         this.proposer = proposer;
-        this.escalator = escalator;
+
         this.previousHeader = tree.getRoot().getHeader();
     }
 
@@ -125,8 +121,7 @@ public final class HandoverPolicy {
     }
 
     public void tick() {
-        boolean hasUnexcusedBacklog = proposer.hasBacklog() && escalator.isOnlyOwnLinkLoaded();
-        unexcusedBacklog.update(hasUnexcusedBacklog);
+
         long ownHopMillis = estimator.computeOwnHopMillis(context.getWorkMillis());
         boolean isSlow = isSlowerThanMost(ownHopMillis) && !uplink.isQueueAtCommonLimit();
         history.recordTick(context.getTimeMillis(), proposer.isLeader(), isSlow || uplink.isNarrow());
@@ -151,13 +146,12 @@ public final class HandoverPolicy {
         // Followers allow a leader no time for its own link, and would depose it before the debouncer is set.
         boolean isLinkDelayed =
                 slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS && isSlowerThanQuorum(slowRoundTripMillis / 2);
-        boolean isDeposalNear = hasUnexcusedBacklog && unexcusedBacklog.isSet() && escalator.hasRecentEscalation();
+
         boolean isDegraded = degraded.isSet()
                 || lastingSlowness.isSet()
                 || lastingMinority.isSet()
                 || uplink.isDownlinkBottleneck()
-                || isLinkDelayed
-                || isDeposalNear;
+                || isLinkDelayed;
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
         // Nor does leading cause a constant delay on a link that is not full, once that has outlasted every queue.
         boolean isLinkFailing = slowLinkMillis > Timeouts.RESUME_LIMIT_MILLIS;

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
 import org.balvane.auditlog.consensus.TermChange;
-import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.Suspicion;
@@ -44,8 +43,6 @@ public final class Pacemaker {
     }
 
     private final Context context;
-    private final Reporter reporter;
-    private final Escalator escalator;
     private final Peers peers;
     private final ProgressTracker progress;
     private final BlockTree tree;
@@ -82,8 +79,6 @@ public final class Pacemaker {
 
     public Pacemaker(
             Context context,
-            Reporter reporter,
-            Escalator escalator,
             Peers peers,
             ProgressTracker progress,
             BlockTree tree,
@@ -100,8 +95,7 @@ public final class Pacemaker {
             InclusionTimers inclusion,
             StatusExchange status) {
         this.context = context;
-        this.reporter = reporter;
-        this.escalator = escalator;
+
         this.peers = peers;
         this.progress = progress;
         this.tree = tree;
@@ -169,14 +163,6 @@ public final class Pacemaker {
                 && (timeouts.isOwnWorkSlow() || inclusion.isBehind());
     }
 
-    /** A node without a late backlog of its own cannot tell throttling from a lower load, so it relies on those with one. */
-    private boolean isThrottlingConfirmed() {
-        return escalator.isThroughputTooLow()
-                // The faulty members and one that cannot reach the leader are too few.
-                && terms.countSuspicions(createComplaint())
-                        > context.getCommittee().getFaultLimit() + 1;
-    }
-
     /** A backlog that has just been worked off must not expire the wait that it caused, so within one wait this never falls. */
     private long updateBacklogTimeoutMillis() {
         // A header travels with its chunk, so a block with the largest entry may be under way unseen.
@@ -232,7 +218,7 @@ public final class Pacemaker {
     private @Nullable TermEndCause findCause() {
         Election election = votes.getElection();
         int candidate = elector.getCandidate();
-        if (election == null && recovery.isInRecoveredTerm()) {
+        if (election == null && recovery.isInRecoveredTerm() && !canWinWithoutOwnVote(candidate)) {
             return TermEndCause.NO_LEADER;
         }
         if (candidate >= 0 && convictions.isConvicted(candidate)) {
@@ -265,18 +251,19 @@ public final class Pacemaker {
         }
         // A backlog explains late checkpoints, but not a leader that sends no message at all.
         if (!hasExpired(getTimeoutMillis(0)) || (!isSilent && !hasExpired(updateBacklogTimeoutMillis()))) {
-            return state == State.RUNNING
-                            && (inclusion.hasExpiredTimer()
-                                    || reporter.isLeaderPersistentlySlow()
-                                    || isThrottlingConfirmed())
-                    ? TermEndCause.CENSORSHIP
-                    : null;
+            return state == State.RUNNING && inclusion.hasExpiredTimer() ? TermEndCause.CENSORSHIP : null;
         }
         return switch (state) {
             case ELECTING -> TermEndCause.NO_ELECTION;
             case STARTING -> TermEndCause.TERM_START_NOT_CHECKPOINTED;
             case RUNNING -> TermEndCause.NO_PROGRESS;
         };
+    }
+
+    /** A node casts no term vote in the term that it has recovered, but the others' votes name its new boot. */
+    private boolean canWinWithoutOwnVote(int candidate) {
+        return candidate == context.self
+                && progress.getReachable().size() - terms.getSuspicionCount() >= context.getQuorum();
     }
 
     private long getTimeoutMillis(long payloadBytes) {

@@ -25,12 +25,11 @@ import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
 import org.balvane.auditlog.consensus.mempool.CensorshipDetector;
-import org.balvane.auditlog.consensus.mempool.EscalationBroadcast;
 import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.Forwarder;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
+import org.balvane.auditlog.consensus.mempool.MemberShares;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
-import org.balvane.auditlog.consensus.mempool.ServiceMeter;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
@@ -38,7 +37,6 @@ import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.DisseminationMessage;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.EscrowPads;
 import org.balvane.auditlog.consensus.message.EvidenceRequest;
 import org.balvane.auditlog.consensus.message.Forward;
@@ -69,6 +67,7 @@ import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.consensus.pacemaker.CandidateLottery;
+import org.balvane.auditlog.consensus.pacemaker.ComplaintPolicy;
 import org.balvane.auditlog.consensus.pacemaker.HandoverPolicy;
 import org.balvane.auditlog.consensus.pacemaker.Pacemaker;
 import org.balvane.auditlog.consensus.pacemaker.Reporter;
@@ -113,6 +112,7 @@ import org.balvane.auditlog.consensus.sync.BlockServer;
 import org.balvane.auditlog.consensus.sync.EvidenceSync;
 import org.balvane.auditlog.consensus.sync.StateSync;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
+import org.balvane.auditlog.consensus.timing.LoadMeter;
 import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
@@ -125,6 +125,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
@@ -150,6 +151,7 @@ public final class Replica {
     private final Uplink uplink;
     private final BlockWindow window;
     private final Timeouts timeouts;
+    private final LoadMeter loadMeter;
     private final VoteParityPolicy voteParity;
     private final RelayBudget relayBudget;
     private final Dissemination dissemination;
@@ -187,10 +189,10 @@ public final class Replica {
     private final BundlePool pool;
     private final Forwarder forwarder;
     private final Proposer proposer;
-    private final ServiceMeter service;
+    private final MemberShares shares;
     private final CensorshipDetector censorship;
-    private final EscalationBroadcast broadcast;
     private final Escalator escalator;
+    private final ComplaintPolicy complaints;
     private final Reporter reporter;
     private final HandoverPolicy handoverPolicy;
     private final Retransmitter retransmitter;
@@ -220,7 +222,8 @@ public final class Replica {
         uplink = new Uplink(context, host, tree, peers, estimator, window);
         context.setOutlet(uplink::send);
         timeouts = new Timeouts(context, estimator, uplink);
-        inclusion = new InclusionTimers(context, estimator, tree, votes, health, timeouts);
+        loadMeter = new LoadMeter(context, estimator, uplink, tree, votes, health, timeouts);
+        inclusion = new InclusionTimers(context, tree, votes, health, timeouts, loadMeter);
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
         evidenceSync = new EvidenceSync(context, peers, votes, convictions);
@@ -272,7 +275,7 @@ public final class Replica {
                 context, tree, head, checkpointTally, escrowTally, () -> progress.getPeers(PeerState.CURRENT));
         terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
         recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status);
-        lottery = new CandidateLottery(context, votes, head, convictions, timeouts);
+        lottery = new CandidateLottery(context, tree, votes, head, convictions, timeouts);
         elector = new Elector(
                 context,
                 peers,
@@ -298,16 +301,14 @@ public final class Replica {
                 pool,
                 records,
                 new BlockSchedule(context, progress, estimator, tree, uplink, window, codeRate::getDataChunkCount));
-        service = new ServiceMeter(context, estimator, health, timeouts);
-        censorship = new CensorshipDetector(context, peers, tree, service, forwarder, inclusion);
-        broadcast = new EscalationBroadcast(context, uplink, progress, votes, service, censorship);
+        shares = new MemberShares(context);
+        censorship = new CensorshipDetector(context, peers, tree, votes, shares, forwarder, inclusion);
         escalator = new Escalator(
-                context, uplink, tree, head, health, timeouts, progress, service, forwarder, censorship, broadcast);
-        reporter = new Reporter(context, progress, tree, votes, head, health, timeouts, records, escalator, recovery);
+                context, uplink, tree, head, health, timeouts, progress, loadMeter, shares, forwarder, censorship);
+        complaints = new ComplaintPolicy(context, tree, head, health, loadMeter, escalator, inclusion);
+        reporter = new Reporter(context, progress, tree, votes, head, health, records, complaints, recovery);
         pacemaker = new Pacemaker(
                 context,
-                reporter,
-                escalator,
                 peers,
                 progress,
                 tree,
@@ -323,8 +324,7 @@ public final class Replica {
                 validator,
                 inclusion,
                 status);
-        handoverPolicy =
-                new HandoverPolicy(context, uplink, committer, progress, tree, votes, estimator, proposer, escalator);
+        handoverPolicy = new HandoverPolicy(context, uplink, committer, progress, tree, votes, estimator, proposer);
         retransmitter = new Retransmitter(
                 context,
                 window,
@@ -444,7 +444,7 @@ public final class Replica {
             case RangeRequest request -> server.onRangeRequest(sender, request);
             case PayloadRequest request -> server.onPayloadRequest(sender, request);
             case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
-            case EscalationChunks chunks -> broadcast.onChunks(sender, chunks);
+
             case Forward forward -> pool.add(sender, forward);
             default -> {
                 onStateMessage(sender, message);
@@ -630,7 +630,11 @@ public final class Replica {
             convictions.accept(sender, evidence);
             return false;
         }
-        return records.accept(sender, record);
+        boolean isAccepted = records.accept(sender, record);
+        if (isAccepted && record instanceof Report report) {
+            lottery.onReport(report);
+        }
+        return isAccepted;
     }
 
     /** Votes come before the commit, so that a node slightly behind the quorum is still seen to vote. */
@@ -667,7 +671,6 @@ public final class Replica {
         health.tick(isQuorumCatchingUp, stragglers.areVotesLate());
         if (isQuorumCatchingUp) {
             progress.recordStall();
-            reporter.resetTurnaround();
         }
         progress.recordCertified(BlockKey.of(head.getHeader().computeId()));
         progress.update(head.getHeight(), health.getUnpausedMillis(), estimator.getPeerHopMillis());
@@ -681,13 +684,11 @@ public final class Replica {
         voteRequester.tick();
         forwarder.tick();
         proposer.tick();
-        service.tick();
+        loadMeter.tick();
         escalator.tick();
-        broadcast.tick();
+
         inclusion.tick();
-        if (inclusion.isDraining()) {
-            reporter.resetTurnaround();
-        }
+        complaints.tick();
         reporter.tick();
         lottery.tick();
         pacemaker.tick();
@@ -715,10 +716,9 @@ public final class Replica {
         pacemaker.onTermChange(change);
         proposer.onTermChange(change.handover());
         stateSync.onTermChange();
-        censorship.onTermChange();
-        escalator.onTermChange();
+
         inclusion.onTermChange();
-        reporter.resetTurnaround();
+        complaints.onTermChange(change.handover());
     }
 
     private void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
@@ -742,8 +742,10 @@ public final class Replica {
         convictions.onCheckpoint(blocks);
         equivocations.onCheckpoint(blocks);
         forwarder.onCheckpoint(isNewEpoch);
-        service.onCheckpoint(blocks);
-        censorship.onCheckpoint(isNewEpoch);
+        loadMeter.onCheckpoint(blocks);
+        shares.onCheckpoint(blocks);
+        complaints.onCheckpoint(blocks);
+        censorship.onCheckpoint(blocks);
         inclusion.onCheckpoint();
         reporter.onCheckpoint(isNewEpoch);
         handoverPolicy.onCheckpoint(blocks);

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.testkit.liar;
 
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RecordOffer;
@@ -22,8 +21,7 @@ final class Censorship implements Behavior {
         return switch (message) {
             case Forward forward -> forward.bundle().getProducer().member() != victim;
             case Escalation escalation -> escalation.bundle().getProducer().member() != victim;
-            case EscalationChunks chunks ->
-                chunks.pieces().stream().noneMatch(piece -> piece.batch().origin() == victim);
+
             case RecordOffer(Report report) -> report.observer() != victim;
             case RecordOffer(Evidence _) -> false;
             default -> true;

@@ -30,7 +30,7 @@ final class FalseReports implements Behavior {
                     liar.getConspiracy().getLiarSet(),
                     liar.getHonestMembers(),
                     real.term(),
-                    true,
+                    real.leaderSlow(),
                     claimsRollback);
             outlet.send(
                     recipients, new RecordOffer(Report.sign(liar.origin, liar.self, observation, liar.getSigner())));

@@ -133,6 +133,10 @@ final class Liar {
         return newestHeader;
     }
 
+    boolean isAnyLiarLeading() {
+        return newestHeader != null && getConspiracy().getLiarSet().contains(newestHeader.leader());
+    }
+
     boolean isLeading() {
         return newestHeader != null && newestHeader.leader() == self;
     }

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.testkit.liar;
 
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Message;
@@ -51,7 +50,7 @@ final class Stalling implements Behavior {
     public boolean onMessage(int sender, Message message) {
         return switch (message) {
             case Forward _ -> stage.blockCount < 2;
-            case Escalation _, EscalationChunks _ -> stage != Stage.AFTER_SECOND_BLOCK;
+            case Escalation _ -> stage != Stage.AFTER_SECOND_BLOCK;
             default -> true;
         };
     }

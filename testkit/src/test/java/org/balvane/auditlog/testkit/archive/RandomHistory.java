@@ -103,7 +103,8 @@ final class RandomHistory {
                 rated.subtract(laggingMembers),
                 rated.intersect(laggingMembers),
                 header.term(),
-                isLeaderSlow,
+                // Three members use up their budgets of complaints.
+                isLeaderSlow || window % 10 == 3 * observer + 1,
                 false);
         if (LedgerRule.CENTRAL_LEADERS.isActiveIn(chain.getState().getVersion())) {
             byte[] roundTripsMillis = new byte[MEMBER_COUNT];

@@ -54,7 +54,7 @@ class CongestionScenarioTest {
                 || recipient != leader
                 || !(message instanceof Forward || message instanceof Escalation));
 
-        scenario.assertStableFor(8000);
+        assertThat(scenario.assertNoElectionFor(8000)).isOne();
 
         assertThat(latenciesMillis).isNotEmpty();
         assertThat(latenciesMillis.getFirst()).isLessThan(2500);

@@ -2,7 +2,6 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
@@ -19,9 +18,7 @@ class HandoverScenarioTest {
         scenario.network.cut(followers, leader);
         scenario.runFor(15_000);
 
-        assertThat(scenario.getStatus(followers.toArray()[0]).recentTermChanges())
-                .filteredOn(change -> change.previousTerm() >= term)
-                .extracting(TermChange::handover)
-                .containsExactly(Handover.DEGRADED);
+        // A member that is cut off complains sooner, if it has entries.
+        assertThat(scenario.listTermEndsSince(term)).singleElement().isIn(Handover.DEGRADED, Handover.VERDICT);
     }
 }

@@ -11,7 +11,6 @@ import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderReply;
@@ -111,7 +110,7 @@ class LeaderJudgmentScenarioTest {
         EventLoop loop = scenario.simulation.getLoop();
 
         scenario.network.setFilter((sender, recipient, message) -> {
-            if (recipient == liar && (message instanceof Escalation || message instanceof EscalationChunks)) {
+            if (recipient == liar && message instanceof Escalation) {
                 loop.schedule(2000, () -> scenario.shard.getNode(liar).receive(sender, message));
                 return false;
             }
@@ -131,15 +130,16 @@ class LeaderJudgmentScenarioTest {
         assertThat(replacementMillis).isLessThan(10_000);
     }
 
-    /** The links carry the load, but not its streams as well. */
+    /** The load is about a third of what the links carry. */
     @Test
-    void leaderWhoseThrottlingSaturatesTheLinksWithStreamsIsReplaced() {
+    void leaderThatThrottlesALoadedShardIsReplaced() {
         assertThat(measureThrottledTerm(startLoadedShard(Tuning.DEFAULT, 1))).isLessThan(5000);
     }
 
     @Test
     void secondThrottlingLeaderInARowIsReplaced() {
         Scenario scenario = startLoadedShard(Tuning.DEFAULT, 2);
+        scenario.settings.dropsLotteryTickets = true;
         measureThrottledTerm(scenario);
         long term = scenario.getTerm();
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Message;
@@ -111,7 +110,8 @@ class LyingLeaderScenarioTest {
         scenario.network.cut(follower, leader);
         scenario.shard.setLies(Set.of(Lie.FALSE_SUSPICIONS));
 
-        scenario.assertStableFor(30_000);
+        // Each end of the cut link can complain about the other.
+        assertThat(scenario.assertNoElectionFor(30_000)).isLessThanOrEqualTo(2);
     }
 
     @Test
@@ -209,7 +209,7 @@ class LyingLeaderScenarioTest {
     private static long measureStarvation(Scenario scenario) {
         int leader = scenario.shard.getLeader();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
-            case Forward _, Escalation _, EscalationChunks _, RecordOffer _ -> recipient != leader;
+            case Forward _, Escalation _, RecordOffer _ -> recipient != leader;
             case Suspicion _ -> sender != leader && recipient != leader;
             default -> true;
         });

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.ReplicaStatus;
+import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Message;
@@ -192,6 +193,24 @@ final class Scenario {
                 .allSatisfy(node -> assertThat(node.getReplica().getStatus().term())
                         .as("term of %s", node)
                         .isEqualTo(term));
+    }
+
+    /** Runs for {@code durationMillis}, and asserts that no term ends by suspicions. Returns the number of handovers. */
+    long assertNoElectionFor(long durationMillis) {
+        long term = getTerm();
+        runFor(durationMillis);
+        assertThat(listTermEndsSince(term))
+                .as("handover flags of the terms from %d on", term)
+                .doesNotContain(Handover.NONE);
+        return getTerm() - term;
+    }
+
+    /** Returns the handover flag of each term from {@code firstTerm} on that has ended, as an honest node saw it. */
+    List<Handover> listTermEndsSince(long firstTerm) {
+        return getStatus(getFollower()).recentTermChanges().stream()
+                .filter(change -> change.previousTerm() >= firstTerm)
+                .map(TermChange::handover)
+                .toList();
     }
 
     /** Returns the latency of each later receipt of {@code producers}, in a list that grows. */

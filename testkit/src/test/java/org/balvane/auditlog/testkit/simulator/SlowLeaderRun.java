@@ -3,11 +3,9 @@ package org.balvane.auditlog.testkit.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Message;
@@ -156,20 +154,6 @@ final class SlowLeaderRun {
                         : strategy.escalationDelayMillis();
             case Escalation escalation
             when isTargeted(recipient, escalation.bundle()) -> strategy.escalationDelayMillis();
-            case EscalationChunks _ when liars.contains(sender) -> NEVER;
-            case EscalationChunks chunks
-            when liars.contains(recipient) -> {
-                // Only the victims' chunks are late.
-                chunks.pieces().stream()
-                        .collect(Collectors.partitioningBy(
-                                piece -> victims.contains(piece.batch().origin())))
-                        .forEach((isVictim, pieces) -> deliverLater(
-                                sender,
-                                recipient,
-                                new EscalationChunks(pieces),
-                                isVictim ? strategy.escalationDelayMillis() : 0));
-                yield NEVER;
-            }
             case Proposal proposal when proposal.header().header().leader() == sender -> getBlockDelayMillis(sender);
             case Chunk chunk when chunk.header().header().leader() == sender -> getBlockDelayMillis(sender);
             case Suspicion _, HeaderReply _, PayloadReply _, ChunkReply _ -> liars.contains(sender) ? NEVER : 0;

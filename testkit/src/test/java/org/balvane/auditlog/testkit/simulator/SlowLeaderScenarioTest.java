@@ -77,10 +77,10 @@ class SlowLeaderScenarioTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 400})
-    void memberWhoseForwardsAreDroppedGetsItsFullRateThroughEscalations(int escalationDelayMillis) {
+    void memberWhoseForwardsAreDroppedGetsItsFullRateWithin5Seconds(int escalationDelayMillis) {
         Result result = runWith16Members(new Strategy(1, NEVER, escalationDelayMillis, 0, 0, NEVER), 10_000);
 
-        assertThat(result.termCount()).isZero();
+        assertThat(result.termCount()).isOne();
         assertThat(result.lastLateMillis()).isLessThan(5000);
     }
 

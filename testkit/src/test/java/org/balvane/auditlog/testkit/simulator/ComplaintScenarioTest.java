@@ -1,0 +1,131 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.ledger.ComplaintBudget;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A complaint ends a term without a strike. Liars have few, and honest members hold theirs back under overload (journal/complaints.md). */
+class ComplaintScenarioTest {
+    private static final int MINUTE_MILLIS = 60_000;
+
+    @Test
+    void liarEndsOnlyAsManyTermsAsItsBudgetAllowsAndCausesNoStrike() {
+        Settings settings = Scenario.createSettings(7);
+        settings.liars = Scenario.findCandidates(settings, 7, 1);
+        Scenario scenario = new Scenario(settings);
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
+
+        scenario.shard.setLies(Set.of(Lie.FALSE_COMPLAINTS, Lie.FALSE_SUSPICIONS));
+
+        assertThat(scenario.assertNoElectionFor(2 * MINUTE_MILLIS)).isEqualTo(ComplaintBudget.CAPACITY);
+        assertThat(scenario.shard.getNewestHeader().summary().eligible().size()).isEqualTo(7);
+        assertThat(Collections.max(latenciesMillis)).isLessThan(1000);
+    }
+
+    @Test
+    void lotterySelectsTheSuccessorAfterEachComplaintWithoutLosingATerm() {
+        Scenario scenario = Scenario.startWithLiars(16, 12);
+        int ringSuccessorCount = 0;
+        int handoverCount = 0;
+        for (; handoverCount < 8; handoverCount++) {
+            // Liars do not complain about each other.
+            while (scenario.settings.liars.contains(scenario.shard.getLeader())) {
+                scenario.handOver();
+                scenario.runFor(1000);
+            }
+            long term = scenario.getTerm();
+            MemberSet ringSuccessor = scenario.shard.getNextCandidates(1);
+            scenario.runFor(6000);
+            scenario.shard.setLies(Set.of(Lie.FALSE_COMPLAINTS));
+            scenario.waitUntil(() -> scenario.getTerm() > term);
+            scenario.shard.setLies(Set.of());
+
+            assertThat(scenario.listTermEndsSince(term)).containsExactly(Handover.VERDICT);
+            ringSuccessorCount += ringSuccessor.contains(scenario.shard.getLeader()) ? 1 : 0;
+        }
+
+        assertThat(ringSuccessorCount).isLessThan(handoverCount / 2);
+    }
+
+    @Test
+    void thirtyMinutesOfSaturationCauseAtMostThreeHandovers() {
+        Scenario scenario = new Scenario(createSaturatedSettings(4));
+
+        scenario.assertStableFor(5 * MINUTE_MILLIS);
+
+        assertThat(scenario.assertNoElectionFor(25 * MINUTE_MILLIS)).isLessThanOrEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderThatHoldsOneMemberBackOnASaturatedShardIsOutWithinTenMinutes(boolean isBudgetSpent) {
+        Settings settings = createSaturatedSettings(7);
+        settings.liars = Scenario.findCandidates(settings, 7, 1);
+        int victim = settings.liars.toArray()[0];
+        Scenario scenario = new Scenario(settings);
+        scenario.shard.setLies(isBudgetSpent ? Set.of(Lie.FALSE_COMPLAINTS) : Set.of());
+        scenario.runFor(MINUTE_MILLIS);
+        scenario.shard.setLies(Set.of());
+        assertThat(scenario.shard
+                        .getNode(victim)
+                        .getReplica()
+                        .getCheckpointedState()
+                        .isComplaintBudgetSpent(victim))
+                .isEqualTo(isBudgetSpent);
+        scenario.shard.getWorkload().addProducer(victim, 200);
+        long term = scenario.getTerm();
+        long startMillis = scenario.getTimeMillis();
+
+        // The leader takes only escalated bundles of the victim.
+        scenario.network.setFilter((sender, _, message) -> sender != victim || !(message instanceof Forward));
+        scenario.simulation.runUntil(() -> scenario.getTerm() > term, 10 * MINUTE_MILLIS);
+
+        Scenario.printMeasurement("throttled term on a saturated shard, ms", scenario.getTimeMillis() - startMillis);
+        assertThat(scenario.listTermEndsSince(term)).containsExactly(Handover.VERDICT);
+    }
+
+    /** A block takes only 16 producers of one member, so the last of them waits for seconds under any leader. */
+    @Test
+    void memberWithAThousandProducersEndsNoTerm() {
+        Settings settings = Scenario.createSettings(4);
+        settings.tuning = new Tuning(
+                50,
+                Tuning.DEFAULT.dataChunkPercent(),
+                false,
+                Tuning.DEFAULT.maxUncodedFanOutBytes(),
+                Tuning.DEFAULT.snapshotLagBlocks());
+        Scenario scenario = new Scenario(settings);
+        int member = scenario.getFollower();
+        for (int count = 0; count < 1000; count++) {
+            scenario.shard.getWorkload().addProducer(member, 2000);
+        }
+
+        scenario.assertStableFor(15_000);
+    }
+
+    private static Settings createSaturatedSettings(int memberCount) {
+        Settings settings = Scenario.createSettings(memberCount);
+        settings.resources = new ResourceProfile(10, 70, 70, 0.02, 1);
+        settings.properties = EnumSet.of(Property.P3_AGREEMENT);
+        settings.producerCount = 4;
+        settings.bundleIntervalMillis = 50;
+        settings.maxBundleEntryCount = 1;
+        settings.maxEntryBytes = 20_000;
+        settings.retainedBlockCount = 64;
+        return settings;
+    }
+}
