@@ -166,7 +166,7 @@ public final class Proposer {
                     dueMillis,
                     schedule.getSendableMillis(cutMillis, parent.getHeader().payload()));
         }
-        if (context.getTimeMillis() < dueMillis) {
+        if (context.getTimeMillis() < dueMillis && !(parent.getHeader().isTermStart() && pool.hasWork())) {
             alarm.setNoLaterThan(dueMillis);
             return;
         }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
@@ -92,6 +93,7 @@ public final class BundlePool {
     private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final VoteJournal votes;
+private final IntSupplier candidate;
     private final Map<ProducerId, Producer> producers = new TreeMap<>();
 
     /** By {@link #getAccount}. */
@@ -112,11 +114,13 @@ public final class BundlePool {
     private long totalWeight;
     private boolean offered;
 
-    public BundlePool(Context context, NetworkEstimator estimator, BlockTree tree, VoteJournal votes) {
+    /** @param candidate yields the leader of the current term, or the member that this node expects to become it */
+public BundlePool(Context context, NetworkEstimator estimator, BlockTree tree, VoteJournal votes, IntSupplier candidate) {
         this.context = context;
         this.estimator = estimator;
         this.tree = tree;
         this.votes = votes;
+this.candidate = candidate;
         this.weightByAccount = new long[2 * Limits.MAX_MEMBER_COUNT];
         this.excessCosts = new long[Limits.MAX_MEMBER_COUNT];
     }
@@ -132,7 +136,7 @@ public final class BundlePool {
 
     public void add(int sender, Forward forward) {
         Bundle bundle = forward.bundle();
-        if (!votes.isCurrent(forward.epoch(), forward.term()) || votes.getLeader() != context.self) {
+        if (!votes.isCurrent(forward.epoch(), forward.term()) || candidate.getAsInt() != context.self) {
             return;
         }
         if (!context.getCommittee().hasSlot(bundle.getProducer().member())

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.balvane.auditlog.consensus.Admission;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.congestion.CongestionController;
@@ -26,7 +27,6 @@ import org.balvane.auditlog.consensus.timing.RecentMinimum;
 import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
-import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -58,7 +58,10 @@ public final class Forwarder {
         long pacedUntilMillis;
     }
 
-    private final Context context;
+    /** The node that gets the bundles in one term. */
+private record Destination(int epoch, long term, int member) {}
+
+private final Context context;
     private final NetworkEstimator estimator;
     private final Uplink uplink;
     private final BlockWindow blockWindow;
@@ -66,6 +69,7 @@ public final class Forwarder {
     private final VoteJournal votes;
     private final Timeouts timeouts;
     private final BundlePool pool;
+private final IntSupplier candidate;
     private final Alarm alarm;
     private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
     /** For the own member, then for the others, whose clients could fill a window with bundles that the log never takes. */
@@ -78,7 +82,7 @@ public final class Forwarder {
     private long sharedInitialBytes = Limits.MAX_PAYLOAD_BYTES;
 
     private long totalWeight;
-    private @Nullable Election election;
+    private @Nullable Destination destination;
 
     public Forwarder(
             Context context,
@@ -88,7 +92,7 @@ public final class Forwarder {
             BlockTree tree,
             VoteJournal votes,
             Timeouts timeouts,
-            BundlePool pool) {
+            BundlePool pool, IntSupplier candidate) {
         this.context = context;
         this.estimator = estimator;
         this.uplink = uplink;
@@ -97,6 +101,7 @@ public final class Forwarder {
         this.votes = votes;
         this.timeouts = timeouts;
         this.pool = pool;
+this.candidate = candidate;
         this.alarm = new Alarm(context);
         this.weightByMember = new long[Limits.MAX_MEMBER_COUNT];
     }
@@ -132,8 +137,9 @@ public final class Forwarder {
 
     /** Sends what the window allows. The window follows this node's throughput, so the leader's queues stay short. */
     public void advance() {
-        if (!isSameElection()) {
-            election = votes.getElection();
+        Destination current = findDestination();
+if (!Objects.equals(current, destination)) {
+destination = current;
             List<QueuedBundle> all = queues.values().stream()
                     .flatMap(queue -> queue.getAfter(0).stream())
                     .sorted(Comparator.comparingLong(queued -> queued.queuedMillis))
@@ -156,7 +162,7 @@ public final class Forwarder {
                 continue;
             }
             long batchBytes = 0;
-            while (election != null
+            while (destination != null
                     && !window.unsent.isEmpty()
                     && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes(), getPeriodMillis())
                     && !(isPaced()
@@ -287,17 +293,18 @@ public final class Forwarder {
                 Bundle.concatenate(queue.findRun(tree.getRoot(), producer, byteLimit)));
     }
 
-    /** Sends a verified bundle to the current leader, if there is one. */
+    /** Sends a verified bundle to the current leader or candidate, if there is one. */
     void sendToLeader(ClientCertificate certificate, Bundle bundle) {
         Forward forward = new Forward(
                 context.getEpoch(),
                 votes.getTerm(),
                 tree.getRoot().findClientKey(certificate.client()) == null ? certificate : null,
                 bundle);
-        if (votes.getLeader() == context.self) {
-            pool.add(context.self, forward);
-        } else if (votes.getLeader() >= 0) {
-            context.send(votes.getLeader(), forward);
+        Destination current = findDestination();
+if (current != null && current.member() == context.self) {
+pool.add(context.self, forward);
+} else if (current != null) {
+context.send(current.member(), forward);
         }
     }
 
@@ -358,13 +365,23 @@ public final class Forwarder {
                 + timeouts.getTransferMillis(precedingBytes) / 2;
     }
 
-    private boolean isSameElection() {
-        Election current = votes.getElection();
-        return Objects.equals(
-                current == null ? null : current.candidacy(), election == null ? null : election.candidacy());
-    }
 
-    private Window getWindow(ProducerId producer) {
+    /**
+ * Bundles travel with the term votes, so that the term's second block carries them. They would delay those votes on a limited link, and in
+ * a run of failed terms most candidates are never elected.
+ */
+private @Nullable Destination findDestination() {
+    int member = votes.getLeader();
+    if (member < 0) {
+        member = candidate.getAsInt();
+        if (member < 0 || uplink.isLimited(member) || timeouts.getRun().termCount() > 1) {
+            return null;
+        }
+    }
+    return new Destination(context.getEpoch(), votes.getTerm(), member);
+}
+
+private Window getWindow(ProducerId producer) {
         return producer.member() == context.self ? windows.getFirst() : windows.getLast();
     }
 
@@ -412,7 +429,7 @@ public final class Forwarder {
             boolean isDue = queued.sentMillis == Context.NEVER
                     ? byteCount == 0 && queued.queuedMillis <= sentBeforeMillis
                     : queued.sentMillis <= sentBeforeMillis;
-            if (election == null
+            if (destination == null
                     || !isDue
                     || byteCount >= getInitialWindowBytes()
                     || queued.bundle.getFirstSequence() >= endSequence) {

@@ -15,8 +15,14 @@ public record TermAnnouncement(TermProof proof) implements Message {
         return encode().length();
     }
 
-    @Override
-    public void writeTo(Encoder encoder) {
+    /** Every append waits for an election, and TCP on an idle connection needs a timeout to repair a lost packet. */
+@Override
+public Delivery getDelivery() {
+return proof instanceof TermProof.Elected ? Delivery.FORWARD : Delivery.CONTROL;
+}
+
+@Override
+public void writeTo(Encoder encoder) {
         encoder.write(TermProof.CODEC.tag(proof));
     }
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.message.Complaint;
@@ -58,6 +59,7 @@ public final class Pacemaker {
     private final BlockValidator validator;
     private final InclusionTimers inclusion;
     private final StatusExchange status;
+private final Alarm silenceAlarm;
     private final Debouncer blockedDeposal = new Debouncer(LedgerState.WINDOW_MILLIS);
     private State state = State.ELECTING;
     private long committedHeight;
@@ -111,6 +113,7 @@ public final class Pacemaker {
         this.validator = validator;
         this.inclusion = inclusion;
         this.status = status;
+this.silenceAlarm = new Alarm(context);
     }
 
     public void onTermChange(TermChange change) {
@@ -176,9 +179,12 @@ public final class Pacemaker {
     /** Silence is only counted while this node could have heard the leader. */
     private boolean hasFallenSilent(int leader) {
         long timeoutMillis = timeouts.getSilenceMillis() + (wasShardBusy ? 0 : ProgressTracker.SILENCE_MILLIS);
-        return progress.getSilenceMillis(leader) >= timeoutMillis
-                && health.getMillis() - Math.max(leaderHeardMillis, getResumedMillis())
-                        >= timeoutMillis - Context.TICK_MILLIS;
+        long remainingMillis = timeoutMillis - progress.getSilenceMillis(leader);
+if (remainingMillis > 0 && remainingMillis < Context.TICK_MILLIS) {
+silenceAlarm.setNoLaterThan(context.getTimeMillis() + remainingMillis);
+}
+return remainingMillis <= 0 && health.getMillis() - Math.max(leaderHeardMillis, getResumedMillis())
+                        >= timeoutMillis - 2 * Context.TICK_MILLIS;
     }
 
     private void updateState() {

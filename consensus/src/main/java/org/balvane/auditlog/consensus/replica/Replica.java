@@ -288,8 +288,8 @@ public final class Replica {
                 recovery::isInRecoveredTerm,
                 lottery::getWinner);
 
-        pool = new BundlePool(context, estimator, tree, votes);
-        forwarder = new Forwarder(context, estimator, uplink, window, tree, votes, timeouts, pool);
+        pool = new BundlePool(context, estimator, tree, votes, elector::getCandidate);
+forwarder = new Forwarder(context, estimator, uplink, window, tree, votes, timeouts, pool, elector::getCandidate);
         proposer = new Proposer(
                 context,
                 timeouts,
