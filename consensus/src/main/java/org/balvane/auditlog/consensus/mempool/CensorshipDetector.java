@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.Escalation;
@@ -8,7 +7,6 @@ import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
-import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -19,8 +17,6 @@ public final class CensorshipDetector {
         private final Escalation escalation;
         private final int epoch = context.getEpoch();
 
-        /** The bytes of the same member that the log has taken since the escalation came. */
-        private long memberBytes;
 
         OpenEscalation(Escalation escalation) {
             this.escalation = escalation;
@@ -45,14 +41,15 @@ public final class CensorshipDetector {
         }
 
         @Override
-        public boolean isWaitingForTurn(long ageMillis) {
-            return shares.isWaitingForTurn(escalation.bundle().getProducer().member(), ageMillis);
+        public boolean isWaitingForShare(long ageMillis) {
+int member = escalation.bundle().getProducer().member();
+return shares.isWaitingForTurn(member, ageMillis) || shares.isLimitedToShare(member);
         }
 
-        /** The member's other producers share its part of each block, so what they were served counts too. */
+        
         @Override
         public long getPrecedingBytes() {
-            return forwarder.computePrecedingBytes(escalation.bundle().getEncodedLength() + memberBytes);
+            return forwarder.computePrecedingBytes(escalation.bundle().getEncodedLength() );
         }
     }
 
@@ -111,15 +108,7 @@ public final class CensorshipDetector {
         timers.start(next);
     }
 
-    public void onCheckpoint(List<Block> blocks) {
+    public void onCheckpoint() {
         escalationsBySender.values().removeIf(open -> !open.isOpen(tree.getRoot()));
-        for (OpenEscalation open : escalationsBySender.values()) {
-            open.memberBytes += blocks.stream()
-                    .flatMap(block -> block.payload().bundles().stream())
-                    .filter(bundle -> bundle.getProducer().member()
-                            == open.escalation.bundle().getProducer().member())
-                    .mapToLong(Bundle::getEncodedLength)
-                    .sum();
-        }
     }
 }

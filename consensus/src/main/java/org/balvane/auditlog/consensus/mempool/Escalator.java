@@ -85,7 +85,7 @@ public final class Escalator {
         // Escalations would deepen an overload, so a member with a fair share needs none then.
         Forwarder.Backlog overdue = backlogs.stream()
                 .filter(backlog -> getExcessMillis(backlog) >= 0)
-                .filter(backlog -> !load.isOverloaded() || !shares.hasFairShare(backlog.getMember()))
+                .filter(backlog -> !shares.isLimitedToShare(backlog.getMember()))
                 .findFirst()
                 .orElse(null);
         if (load.isOverloaded() || isShardPaused()) {

@@ -28,7 +28,8 @@ public final class InclusionTimers {
             return true;
         }
 
-        default boolean isWaitingForTurn(long ageMillis) {
+        /** Returns whether fair queueing explains its wait. */
+default boolean isWaitingForShare(long ageMillis) {
             return false;
         }
 
@@ -49,7 +50,7 @@ public final class InclusionTimers {
         /** When the current leader was last sent the item. */
         long offeredMillis = Context.NEVER;
 
-        /** The time since the first such offer. It runs backwards while the shard is draining or the item waits for its turn. */
+        /** The time since the first such offer. It runs backwards while the shard is draining or the item waits for its share. */
         long waitedMillis;
 
         /** The most since it started. Blocks that have just been committed must not expire the wait that they caused. */
@@ -178,7 +179,7 @@ public final class InclusionTimers {
                     Math.max(timer.precedingBytes, Math.max(inFlightBytes, timer.claim.getPrecedingBytes()));
             long ageMillis = now - timer.startedMillis;
             boolean isHeld = (loadMeter.getLoad().isDraining() && ageMillis < MAX_DRAINING_MILLIS)
-                    || timer.claim.isWaitingForTurn(ageMillis);
+                    || timer.claim.isWaitingForShare(ageMillis);
             if (timer.offeredMillis != Context.NEVER) {
                 timer.waitedMillis = Math.max(0, timer.waitedMillis + (isHeld ? -elapsedMillis : elapsedMillis));
             }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import org.balvane.auditlog.consensus.timing.LoadMeter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ public final class MemberShares {
             2 * Context.TICK_MILLIS * Limits.MAX_PRODUCERS_PER_MEMBER / BundlePool.MAX_RUNS_PER_MEMBER;
 
     private final Context context;
+private final LoadMeter loadMeter;
     private final SlidingSum totalBytes = new SlidingSum();
     private final List<SlidingSum> bytesByMember =
             Stream.generate(SlidingSum::new).limit(Limits.MAX_MEMBER_COUNT).toList();
@@ -25,7 +27,8 @@ public final class MemberShares {
     /** By member: when a block last had as many of its producers as a block takes. */
     private final long[] runLimitMillis = new long[Limits.MAX_MEMBER_COUNT];
 
-    public MemberShares(Context context) {
+    public MemberShares(Context context, LoadMeter loadMeter) {
+this.loadMeter = loadMeter;
         this.context = context;
         Arrays.fill(runLimitMillis, Context.NEVER);
     }
@@ -50,8 +53,9 @@ public final class MemberShares {
         return getRecentBytes(totalBytes) / context.getVoterCount() / 2;
     }
 
-    boolean hasFairShare(int member) {
-        return getRecentBytes(bytesByMember.get(member)) > getFairShareBytes();
+    /** Returns whether the shard is overloaded and {@code member} gets its fair share. */
+boolean isLimitedToShare(int member) {
+return loadMeter.getLoad().isOverloaded() && getRecentBytes(bytesByMember.get(member)) > getFairShareBytes();
     }
 
     /** Returns whether a bundle of {@code member} that is {@code ageMillis} old may be waiting for that member's other producers. */

@@ -301,7 +301,7 @@ forwarder = new Forwarder(context, estimator, uplink, window, tree, votes, timeo
                 pool,
                 records,
                 new BlockSchedule(context, progress, estimator, tree, uplink, window, codeRate::getDataChunkCount));
-        shares = new MemberShares(context);
+        shares = new MemberShares(context, loadMeter);
         censorship = new CensorshipDetector(context, peers, tree, votes, shares, forwarder, inclusion);
         escalator = new Escalator(
                 context, uplink, tree, head, health, timeouts, progress, loadMeter, shares, forwarder, censorship);
@@ -745,7 +745,7 @@ forwarder = new Forwarder(context, estimator, uplink, window, tree, votes, timeo
         loadMeter.onCheckpoint(blocks);
         shares.onCheckpoint(blocks);
         complaints.onCheckpoint(blocks);
-        censorship.onCheckpoint(blocks);
+        censorship.onCheckpoint();
         inclusion.onCheckpoint();
         reporter.onCheckpoint(isNewEpoch);
         handoverPolicy.onCheckpoint(blocks);
