@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.consensus.timing.LoadMeter;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
@@ -51,7 +52,8 @@ public final class Pacemaker {
     private final CertifiedHead head;
     private final HealthClock health;
     private final Timeouts timeouts;
-    private final TermKeeper terms;
+    private final LoadMeter loadMeter;
+private final TermKeeper terms;
     private final Elector elector;
     private final CandidateLottery lottery;
     private final Recovery recovery;
@@ -87,8 +89,7 @@ private final Alarm silenceAlarm;
             VoteJournal votes,
             CertifiedHead head,
             HealthClock health,
-            Timeouts timeouts,
-            TermKeeper terms,
+            Timeouts timeouts, LoadMeter loadMeter, TermKeeper terms,
             Elector elector,
             CandidateLottery lottery,
             Recovery recovery,
@@ -105,7 +106,8 @@ private final Alarm silenceAlarm;
         this.head = head;
         this.health = health;
         this.timeouts = timeouts;
-        this.terms = terms;
+        this.loadMeter = loadMeter;
+this.terms = terms;
         this.elector = elector;
         this.lottery = lottery;
         this.recovery = recovery;
@@ -279,7 +281,7 @@ return remainingMillis <= 0 && health.getMillis() - Math.max(leaderHeardMillis, 
                     case ELECTING -> timeouts.getMillis(Deadline.ELECTION, payloadBytes);
                     case STARTING -> timeouts.getMillis(Deadline.TERM_START, payloadBytes);
                     case RUNNING ->
-                        Timeouts.getMaxBlockIntervalMillis(progressMillis - startedMillis)
+                        Timeouts.getMaxBlockIntervalMillis(progressMillis - startedMillis) + loadMeter.getLoad().leaderQueueMillis()
                                 + (isVotingOpen()
                                         ? timeouts.getUnshortenedMillis(Deadline.CHECKPOINT, payloadBytes)
                                         : timeouts.getMillis(Deadline.CHECKPOINT, payloadBytes));

@@ -21,7 +21,10 @@ public final class LoadMeter {
     /** A saturated link seems free whenever its pacing rate probes upwards, so a saturation counts for this long. */
     private static final long SATURATION_HOLD_MILLIS = 5000;
 
-    private final Context context;
+    /** The leader chooses the time between its blocks, so it must not gain more than this by it. */
+private static final long MAX_LEADER_QUEUE_MILLIS = 2000;
+
+private final Context context;
     private final NetworkEstimator estimator;
     private final Uplink uplink;
     private final BlockTree tree;
@@ -42,7 +45,7 @@ public final class LoadMeter {
     private long peerLinksMillis = Context.NEVER;
     private long ownLinkMillis = Context.NEVER;
 
-    private Load load = new Load(false, false, false);
+    private Load load = new Load(false, false, false, 0);
 
     public LoadMeter(
             Context context,
@@ -91,15 +94,17 @@ public final class LoadMeter {
         boolean arePeerLinksSaturated = now - peerLinksMillis < SATURATION_HOLD_MILLIS;
         long blockAgeMillis = now - tree.getOldestProposalMillis(votes.getTerm(), now);
 
-        load = new Load(
-                isThroughputAtLimit()
+        boolean areProcessorsSaturated = now - processorsMillis < THROUGHPUT_PERIOD_MILLIS;
+// The leader alone receives all forwards, so its queue for a processor is the longest, and shows in the time between its blocks.
+long leaderQueueMillis = areProcessorsSaturated && timeouts.getRun().termCount() == 0 ? Math.min(2 * timeouts.getCheckpointGapMillis(), MAX_LEADER_QUEUE_MILLIS) : 0;
+load = new Load( isThroughputAtLimit()
                         || isOwnLinkSaturated
                         || health.wasQuorumSlow()
-                        || now - processorsMillis < THROUGHPUT_PERIOD_MILLIS,
-                health.isQuorumSettling()
+                        || areProcessorsSaturated,
+                health.isQuorumSettling() || leaderQueueMillis > timeouts.getSustainedTurnaroundMillis(0)
                         || (arePeerLinksSaturated && blockAgeMillis > timeouts.getSustainedTurnaroundMillis(0)),
-                isOwnLinkSaturated);
-    }
+                isOwnLinkSaturated, leaderQueueMillis);
+}
 
     private boolean isThroughputAtLimit() {
         long now = context.getTimeMillis();

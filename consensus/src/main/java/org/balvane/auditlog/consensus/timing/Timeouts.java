@@ -49,7 +49,12 @@ public final class Timeouts {
         }
     }
 
-    public long getIdleIntervalMillis() {
+    /** Returns the recent peak of the time between checkpoints with entries. */
+long getCheckpointGapMillis() {
+return checkpointGapMillis.get();
+}
+
+public long getIdleIntervalMillis() {
         return context.getTimeMillis() - treeGrownMillis >= STABLE_MILLIS
                 ? 2 * IDLE_INTERVAL_MILLIS
                 : IDLE_INTERVAL_MILLIS;
@@ -82,12 +87,6 @@ public final class Timeouts {
         return getTurnaroundMillis(payloadBytes) - TimeoutFunction.FULL_SLACK_MILLIS / 2;
     }
 
-    /** Returns the time after which a forwarded bundle is in a block that 2f + 1 nodes hold, if nothing is lost. */
-    public long getProposalMillis() {
-        return Math.max(
-                getRetransmissionMillis(),
-                Context.TICK_MILLIS + Deadline.INCLUSION.getHopCount() * estimator.getHopMillis());
-    }
 
     /** Returns the round of signatures from a block's commit to its checkpoint, which no turnaround includes. */
     public long getSigningMillis() {
