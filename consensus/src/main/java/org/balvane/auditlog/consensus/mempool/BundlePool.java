@@ -20,7 +20,6 @@ import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
-import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
@@ -34,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * per producer, so each sender has its own queues: a forged bundle cannot displace a real one.
  */
 public final class BundlePool {
+    /** A home node sends a bundle again long before this. */
+    private static final long EXPIRY_MILLIS = 10_000;
+
     /** A gap this old is a loss and not a reordering. */
     static final long GAP_MILLIS = 10;
 
@@ -208,7 +210,7 @@ this.candidate = candidate;
             long nextSequence = tip.getProducerState(id).nextSequence();
             producer.queues.forEach((sender, queue) -> {
                 queue.removeThrough(isAppendable(tip, id, queue.certificate) ? nextSequence : Long.MAX_VALUE);
-                queue.removeOlderThan(now - Timeouts.RESUME_LIMIT_MILLIS);
+                queue.removeOlderThan(now - EXPIRY_MILLIS);
                 if (queue.isEmpty()) {
                     addWeight(getAccount(sender, id), -QUEUE_COST_BYTES);
                     return;

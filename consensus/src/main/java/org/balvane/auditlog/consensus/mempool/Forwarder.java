@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The home node's part: admits bundles, sends them to the leader, and keeps them until they are checkpointed. */
 public final class Forwarder {
+    /** Bundles expire only once no block has carried their producer for this long. */
+    private static final long STALLED_PRODUCER_MILLIS = 10_000;
+
     /** What a node holds for one other member as the home node of its clients. */
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
@@ -192,7 +195,7 @@ destination = current;
             long nextSequence = tip.getProducerState(producer).nextSequence();
             queue.recordProposed(nextSequence, now);
             // In a long backlog that the log is taking, an expired bundle would be a gap before all the others.
-            if (now - queue.proposedMillis >= Timeouts.RESUME_LIMIT_MILLIS) {
+            if (now - queue.proposedMillis >= STALLED_PRODUCER_MILLIS) {
                 queue.removeOlderThan(now - EXPIRY_MILLIS);
             }
             long timeoutMillis = getResendMillis(queue, nextSequence);

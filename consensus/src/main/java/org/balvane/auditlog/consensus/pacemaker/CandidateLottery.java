@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Nodes that disagree on the winner lose one term. Safety does not depend on who is a candidate.
  */
 public final class CandidateLottery {
+    /** A complaint that has not ended the term by then has missed the log. */
+    private static final long VERDICT_TIMEOUT_MILLIS = 5000;
+
     /** The ring passes this many faulty candidates within P8's time for certain, which a lottery does not. */
     private static final int MAX_RING_FAULT_LIMIT = ComplaintBudget.CAPACITY;
 
@@ -174,7 +177,7 @@ public final class CandidateLottery {
     }
 
     private boolean hasVerdict() {
-        return context.getTimeMillis() - verdictMillis < Timeouts.STABLE_MILLIS;
+        return context.getTimeMillis() - verdictMillis < VERDICT_TIMEOUT_MILLIS;
     }
 
     private boolean isHeld() {

@@ -23,13 +23,15 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.ledger.Backoff;
-import org.balvane.auditlog.ledger.LedgerState;
 
 /** Makes the leader hand over when its own disk or link is slow, and renew its term when a node has an old disk. */
 public final class HandoverPolicy {
+    /** The time for the weaker signs of a fault, which outlasts every queue. */
+    static final long LASTING_MILLIS = 10_000;
+
 
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
-    private static final long DEGRADED_FOR_MILLIS = 2 * LedgerState.WINDOW_MILLIS;
+    private static final long DEGRADED_FOR_MILLIS = 4000;
 
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
@@ -58,10 +60,10 @@ public final class HandoverPolicy {
     private Debouncer degraded = new Debouncer(DEGRADED_FOR_MILLIS);
 
     /** If the quorum needs this slow node, a new term takes seconds, which must not add to the pause of the same fault. */
-    private Debouncer lastingSlowness = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
+    private Debouncer lastingSlowness = new Debouncer(LASTING_MILLIS);
 
     /** Faulty members and one broken link can cause it, so it never ignores {@link #backoff}. */
-    private Debouncer lastingMinority = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
+    private Debouncer lastingMinority = new Debouncer(LASTING_MILLIS);
 
     public HandoverPolicy(
             Context context,
@@ -98,8 +100,8 @@ public final class HandoverPolicy {
                 rolledBack = MemberSet.EMPTY;
                 if (!previousHeader.isTermRenewedBy(block.header().leader())) {
                     degraded = new Debouncer(DEGRADED_FOR_MILLIS);
-                    lastingSlowness = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
-                    lastingMinority = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
+                    lastingSlowness = new Debouncer(LASTING_MILLIS);
+                    lastingMinority = new Debouncer(LASTING_MILLIS);
                 }
             }
             previousHeader = block.header();
@@ -154,7 +156,7 @@ public final class HandoverPolicy {
                 || isLinkDelayed;
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
         // Nor does leading cause a constant delay on a link that is not full, once that has outlasted every queue.
-        boolean isLinkFailing = slowLinkMillis > Timeouts.RESUME_LIMIT_MILLIS;
+        boolean isLinkFailing = slowLinkMillis > LASTING_MILLIS;
         boolean isOwnFault =
                 isDiskFailing || isLinkFailing || (lastingSlowness.isSet() && !history.canLoadExplainImpairment());
         if ((isOwnFault || (isDegraded && isBackoffOver)) && context.permitsResignation()) {

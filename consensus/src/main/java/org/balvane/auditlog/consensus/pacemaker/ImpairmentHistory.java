@@ -3,14 +3,13 @@ package org.balvane.auditlog.consensus.pacemaker;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.SlidingSum;
-import org.balvane.auditlog.consensus.timing.Timeouts;
 
 /**
  * Tells a fault of this node from the load of leading, which would impair a successor as well
  * (journal/slow-leader-seems-as-fast-as-its-followers.md).
  */
 final class ImpairmentHistory {
-    private static final long PERIOD_MILLIS = Timeouts.RESUME_LIMIT_MILLIS;
+    private static final long PERIOD_MILLIS = HandoverPolicy.LASTING_MILLIS;
 
     private final SlidingSum loggedBytes = new SlidingSum();
     private final Debouncer impairedAsFollower = new Debouncer(PERIOD_MILLIS);

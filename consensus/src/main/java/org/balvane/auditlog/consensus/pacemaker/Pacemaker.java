@@ -29,11 +29,16 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when this node suspects the current term. A suspicion binds nothing: the node keeps voting. */
 public final class Pacemaker {
+    /** How long a node that cannot time the leader waits before it joins f + 1 suspicions. */
+    private static final long JOIN_TIMEOUT_MILLIS = 2000;
+
+    /** A term that lasts this long ends a {@link FailedRun}. */
+    private static final long STABLE_TERM_MILLIS = 5000;
+
     /** What the current term has to achieve next. */
     private enum State {
         /** A leader. */
@@ -62,7 +67,7 @@ private final TermKeeper terms;
     private final InclusionTimers inclusion;
     private final StatusExchange status;
 private final Alarm silenceAlarm;
-    private final Debouncer blockedDeposal = new Debouncer(LedgerState.WINDOW_MILLIS);
+    private final Debouncer blockedDeposal = new Debouncer(JOIN_TIMEOUT_MILLIS);
     private State state = State.ELECTING;
     private long committedHeight;
 
@@ -216,7 +221,7 @@ return remainingMillis <= 0 && health.getMillis() - Math.max(leaderHeardMillis, 
         long advancedMillis = Math.max(committedMillis, head.getAdvancedHealthMillis() - timeouts.getSigningMillis());
         if (state == State.RUNNING && advancedMillis > progressMillis) {
             progressMillis = advancedMillis;
-            if (progressMillis - enteredMillis >= Timeouts.STABLE_MILLIS) {
+            if (progressMillis - enteredMillis >= STABLE_TERM_MILLIS) {
                 timeouts.setRun(FailedRun.NONE);
                 lottery.cancel();
             }
@@ -276,7 +281,7 @@ return remainingMillis <= 0 && health.getMillis() - Math.max(leaderHeardMillis, 
 
     private long getTimeoutMillis(long payloadBytes) {
         return Math.min(
-                Timeouts.STABLE_MILLIS,
+                Timeouts.MAX_TIMEOUT_MILLIS,
                 switch (state) {
                     case ELECTING -> timeouts.getMillis(Deadline.ELECTION, payloadBytes);
                     case STARTING -> timeouts.getMillis(Deadline.TERM_START, payloadBytes);

@@ -20,6 +20,12 @@ import org.balvane.auditlog.format.MemberSet;
  * when the honest ones have caught up, which does not depend on the leader.
  */
 public final class StragglerDetector {
+    /** Faulty members can pretend to catch up, so the timers wait for at most this long. */
+    private static final long MAX_WAIT_MILLIS = 5000;
+
+    /** A leader can send headers early, so their age counts only once in this time. */
+    private static final long OVERDUE_HEADER_SPACING_MILLIS = 10_000;
+
     private final Context context;
     private final Peers peers;
     private final ProgressTracker progress;
@@ -80,8 +86,7 @@ public final class StragglerDetector {
                     .orElse(0);
         }
         long now = context.getTimeMillis();
-        // A leader can send headers early, so their age counts only once in this time.
-        boolean isHeaderOverdue = now - overdueHeaderMillis >= Timeouts.RESUME_LIMIT_MILLIS
+        boolean isHeaderOverdue = now - overdueHeaderMillis >= OVERDUE_HEADER_SPACING_MILLIS
                 && head.isTermEstablished()
                 && tree.getBlocks().stream()
                         .anyMatch(block -> block.isDurable()
@@ -111,7 +116,7 @@ public final class StragglerDetector {
         boolean isStarting = !head.isTermEstablished();
         if ((isStarting && (votes.getLeader() < 0 || timeouts.areTimeoutsStrict()))
                 || stalledMillis < timeouts.getRetransmissionMillis()
-                || stalledMillis > Timeouts.STABLE_MILLIS) {
+                || stalledMillis > MAX_WAIT_MILLIS) {
             stragglers = MemberSet.EMPTY;
             return false;
         }

@@ -273,7 +273,7 @@ public final class Replica {
         commitVoter = new CommitVoter(context, peers, tree, votes, convictions, escrowVoter, escrowTally);
         checkpointVoter = new CheckpointVoter(
                 context, tree, head, checkpointTally, escrowTally, () -> progress.getPeers(PeerState.CURRENT));
-        terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
+        terms = new TermKeeper(context, peers, tree, votes, head, status::probe, this::onTermChange);
         recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status);
         lottery = new CandidateLottery(context, tree, votes, head, convictions, timeouts);
         elector = new Elector(

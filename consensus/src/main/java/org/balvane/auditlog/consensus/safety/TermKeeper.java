@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.Suspicion;
@@ -32,7 +31,6 @@ public final class TermKeeper {
     private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
-    private final LongSupplier healthClock;
     private final IntConsumer onPeerAhead;
     private final Runnable onTermChange;
 
@@ -40,8 +38,6 @@ public final class TermKeeper {
     private final Map<Integer, Suspicion> suspicions = new TreeMap<>();
 
     private final Deque<TermChange> history = new ArrayDeque<>();
-    private long enteredHealthMillis;
-    private long electedHealthMillis;
 
     public TermKeeper(
             Context context,
@@ -49,7 +45,7 @@ public final class TermKeeper {
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
-            LongSupplier healthClock,
+            
             IntConsumer onPeerAhead,
             Runnable onTermChange) {
         this.context = context;
@@ -57,7 +53,7 @@ public final class TermKeeper {
         this.tree = tree;
         this.votes = votes;
         this.head = head;
-        this.healthClock = healthClock;
+        
         this.onPeerAhead = onPeerAhead;
         this.onTermChange = onTermChange;
     }
@@ -66,13 +62,7 @@ public final class TermKeeper {
         return List.copyOf(history);
     }
 
-    public long getEnteredHealthMillis() {
-        return enteredHealthMillis;
-    }
 
-    public long getElectedHealthMillis() {
-        return electedHealthMillis;
-    }
 
     public @Nullable Suspicion findSuspicion(int member) {
         return suspicions.get(member);
@@ -162,7 +152,7 @@ public final class TermKeeper {
             votes.update(votes.get().withProof(proof));
         }
         if (proof instanceof TermProof.Elected elected) {
-            electedHealthMillis = healthClock.getAsLong();
+            
             PrepareCertificate parent = elected.election().highestLock();
             if (parent != null) {
                 tree.trackRequired(
@@ -205,7 +195,7 @@ public final class TermKeeper {
         }
         votes.update(state);
         suspicions.clear();
-        enteredHealthMillis = healthClock.getAsLong();
+        
         onTermChange.run();
         context.listener.onTermChange(change);
     }

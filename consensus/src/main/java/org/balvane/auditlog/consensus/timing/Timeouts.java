@@ -10,16 +10,17 @@ import org.balvane.auditlog.format.BlockHeader;
 
 /** Evaluates the {@link TimeoutFunction} on present measurements, none of which the leader controls. */
 public final class Timeouts {
-    /** The time between blocks without entries. It doubles in a shard that has logged none for {@link #STABLE_MILLIS}. */
+    /** The time between blocks without entries. It doubles in a shard that has logged none for {@link #IDLE_SHARD_MILLIS}. */
     public static final long IDLE_INTERVAL_MILLIS = 250;
 
-    /** The time within which a connected quorum must resume (P8). */
-    public static final long RESUME_LIMIT_MILLIS = 10_000;
 
-    /** A term that lasts this long ends a {@link FailedRun}. No timeout is longer, so that the shard resumes within P8's 10 s. */
-    public static final long STABLE_MILLIS = RESUME_LIMIT_MILLIS / 2;
 
-    private static final int YOUNG_TERM_DIVISOR = 4;
+    private static final long IDLE_SHARD_MILLIS = 5000;
+
+/** No progress timeout is longer, so that a connected quorum resumes within 10 s (P8). */
+public static final long MAX_TIMEOUT_MILLIS = 5000;
+
+private static final int YOUNG_TERM_DIVISOR = 4;
 
     /** A leader keeps its term through a pause of this length. */
     public static final long MAX_PAUSE_MILLIS = 500;
@@ -44,7 +45,7 @@ public final class Timeouts {
     public void onCheckpoint(BlockHeader header) {
         if (header.treeSize() > treeSize) {
             treeSize = header.treeSize();
-            checkpointGapMillis.add(Math.min(context.getTimeMillis() - treeGrownMillis, STABLE_MILLIS));
+            checkpointGapMillis.add(Math.min(context.getTimeMillis() - treeGrownMillis, IDLE_SHARD_MILLIS));
             treeGrownMillis = context.getTimeMillis();
         }
     }
@@ -55,7 +56,7 @@ return checkpointGapMillis.get();
 }
 
 public long getIdleIntervalMillis() {
-        return context.getTimeMillis() - treeGrownMillis >= STABLE_MILLIS
+        return context.getTimeMillis() - treeGrownMillis >= IDLE_SHARD_MILLIS
                 ? 2 * IDLE_INTERVAL_MILLIS
                 : IDLE_INTERVAL_MILLIS;
     }
@@ -114,10 +115,6 @@ public long getIdleIntervalMillis() {
                 + payloadBytes * estimator.getWorkMillis() / DeliveryWindow.MIN_BYTES;
     }
 
-    /** Returns whether failed terms have wasted the whole allowance that they share. */
-    public boolean hasRepeatedFailures() {
-        return run.stalledMillis() >= 3 * TimeoutFunction.FULL_SLACK_MILLIS;
-    }
 
     /**
      * Returns whether several leaders in a row have failed, and all of them may be faulty. Up to f can, so each gets
@@ -162,7 +159,7 @@ public long getIdleIntervalMillis() {
     private boolean isStrict(FailedRun failedRun) {
         return failedRun.termCount() > 1
                 && failedRun.termCount() <= context.getCommittee().getFaultLimit()
-                && hasRepeatedFailures();
+                && failedRun.stalledMillis() >= TimeoutFunction.SHARED_ALLOWANCE_MILLIS;
     }
 
     private long computeMillis(Deadline deadline, long payloadBytes, FailedRun failedRun) {

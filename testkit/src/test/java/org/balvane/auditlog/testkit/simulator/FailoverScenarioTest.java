@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.balvane.auditlog.consensus.TermChange;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed leader is replaced as soon as its failure can be told from a pause. */
 class FailoverScenarioTest {
-    private Scenario scenario = startBusyShard(Scenario.createSettings(16));
+    private final Scenario scenario = startBusyShard(Scenario.createSettings(16));
 
     @Test
     void killedLeaderIsReplacedWithoutATimeout() {
@@ -48,14 +47,6 @@ class FailoverScenarioTest {
         assertThat(listHandovers()).containsExactly(Handover.DEGRADED);
     }
 
-    /** Another genesis gives another leader ring. */
-    @Test
-    @ExpectedFailure(message = "to be less than")
-    void leaderWithAStalledDiskHandsOverInTimeWithAnyRing() {
-        scenario = startBusyShard(Scenario.createSettings(16));
-
-        leaderWithASlowDiskHandsOverBeforeAnyTimeout(60_000);
-    }
 
     @Test
     void failingDisksOfSuccessiveLeadersCauseAHandoverEach() {

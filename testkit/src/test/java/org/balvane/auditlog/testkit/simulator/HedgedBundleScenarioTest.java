@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.consensus.Admission;
 import org.balvane.auditlog.consensus.replica.Replica;
-import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -62,7 +61,7 @@ class HedgedBundleScenarioTest {
         scenario.simulation.healAndVerify();
         Replica home = scenario.shard.getNode(producer.member()).getReplica();
         scenario.waitUntil(() -> home.submitBundle(certificate, Bundle.concatenate(bundles)) == Admission.ACCEPTED);
-        scenario.runFor(Timeouts.RESUME_LIMIT_MILLIS);
+        scenario.runFor(10_000);
 
         for (SimulatedNode node : scenario.shard.getHonestNodes()) {
             assertThat(node.getDisk().getCommittedBlocks().stream()

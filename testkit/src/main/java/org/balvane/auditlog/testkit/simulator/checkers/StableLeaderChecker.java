@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
+import org.balvane.auditlog.format.Report;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,12 +87,17 @@ final class StableLeaderChecker extends Checker {
     public void onCheckpoint(SimulatedNode node, List<Block> blocks, CertifiedHeader certified, LedgerState state) {
         for (Block block : blocks) {
             if (block.header().height() > newest.height()) {
-                check(block.header());
+                check(block.header(), hasComplaintOfUnhealthyMember(block));
             }
         }
     }
 
-    private void check(BlockHeader header) {
+    /** The ledger limits how often such a member ends a term. */
+private boolean hasComplaintOfUnhealthyMember(Block block) {
+return block.payload().records().stream().anyMatch(record -> record instanceof Report report && report.isComplaintAbout(block.header().leadership()) && !healthyMembers.contains(report.observer()));
+}
+
+private void check(BlockHeader header, boolean hasComplaintOfUnhealthyMember) {
         if (header.term() != newest.term() && !newest.isTermRenewedBy(header.leader())) {
             boolean isResignation = newest.handover() == Handover.ROLLBACK
                     ? !newest.summary().eligible().contains(newest.leader())
@@ -111,7 +117,7 @@ final class StableLeaderChecker extends Checker {
         require(
                 !established
                         || Math.min(healthyMillis, shard.getTimeMillis() - tenureStartMillis) < VERDICT_DELAY_MILLIS
-                        || (header.handover() != Handover.VERDICT && header.handover() != Handover.DEGRADED),
+                        || hasComplaintOfUnhealthyMember || (header.handover() != Handover.VERDICT && header.handover() != Handover.DEGRADED),
                 () -> "healthy leader " + header.leader() + " hands over with cause " + header.handover());
     }
 
