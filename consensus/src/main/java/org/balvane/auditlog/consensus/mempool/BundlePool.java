@@ -95,7 +95,7 @@ public final class BundlePool {
     private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final VoteJournal votes;
-private final IntSupplier candidate;
+    private final IntSupplier candidate;
     private final Map<ProducerId, Producer> producers = new TreeMap<>();
 
     /** By {@link #getAccount}. */
@@ -117,12 +117,13 @@ private final IntSupplier candidate;
     private boolean offered;
 
     /** @param candidate yields the leader of the current term, or the member that this node expects to become it */
-public BundlePool(Context context, NetworkEstimator estimator, BlockTree tree, VoteJournal votes, IntSupplier candidate) {
+    public BundlePool(
+            Context context, NetworkEstimator estimator, BlockTree tree, VoteJournal votes, IntSupplier candidate) {
         this.context = context;
         this.estimator = estimator;
         this.tree = tree;
         this.votes = votes;
-this.candidate = candidate;
+        this.candidate = candidate;
         this.weightByAccount = new long[2 * Limits.MAX_MEMBER_COUNT];
         this.excessCosts = new long[Limits.MAX_MEMBER_COUNT];
     }

@@ -17,7 +17,6 @@ public final class CensorshipDetector {
         private final Escalation escalation;
         private final int epoch = context.getEpoch();
 
-
         OpenEscalation(Escalation escalation) {
             this.escalation = escalation;
         }
@@ -42,14 +41,13 @@ public final class CensorshipDetector {
 
         @Override
         public boolean isWaitingForShare(long ageMillis) {
-int member = escalation.bundle().getProducer().member();
-return shares.isWaitingForTurn(member, ageMillis) || shares.isLimitedToShare(member);
+            int member = escalation.bundle().getProducer().member();
+            return shares.isWaitingForTurn(member, ageMillis) || shares.isLimitedToShare(member);
         }
 
-        
         @Override
         public long getPrecedingBytes() {
-            return forwarder.computePrecedingBytes(escalation.bundle().getEncodedLength() );
+            return forwarder.computePrecedingBytes(escalation.bundle().getEncodedLength());
         }
     }
 

@@ -62,9 +62,9 @@ public final class Forwarder {
     }
 
     /** The node that gets the bundles in one term. */
-private record Destination(int epoch, long term, int member) {}
+    private record Destination(int epoch, long term, int member) {}
 
-private final Context context;
+    private final Context context;
     private final NetworkEstimator estimator;
     private final Uplink uplink;
     private final BlockWindow blockWindow;
@@ -72,7 +72,7 @@ private final Context context;
     private final VoteJournal votes;
     private final Timeouts timeouts;
     private final BundlePool pool;
-private final IntSupplier candidate;
+    private final IntSupplier candidate;
     private final Alarm alarm;
     private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
     /** For the own member, then for the others, whose clients could fill a window with bundles that the log never takes. */
@@ -95,7 +95,8 @@ private final IntSupplier candidate;
             BlockTree tree,
             VoteJournal votes,
             Timeouts timeouts,
-            BundlePool pool, IntSupplier candidate) {
+            BundlePool pool,
+            IntSupplier candidate) {
         this.context = context;
         this.estimator = estimator;
         this.uplink = uplink;
@@ -104,7 +105,7 @@ private final IntSupplier candidate;
         this.votes = votes;
         this.timeouts = timeouts;
         this.pool = pool;
-this.candidate = candidate;
+        this.candidate = candidate;
         this.alarm = new Alarm(context);
         this.weightByMember = new long[Limits.MAX_MEMBER_COUNT];
     }
@@ -141,8 +142,8 @@ this.candidate = candidate;
     /** Sends what the window allows. The window follows this node's throughput, so the leader's queues stay short. */
     public void advance() {
         Destination current = findDestination();
-if (!Objects.equals(current, destination)) {
-destination = current;
+        if (!Objects.equals(current, destination)) {
+            destination = current;
             List<QueuedBundle> all = queues.values().stream()
                     .flatMap(queue -> queue.getAfter(0).stream())
                     .sorted(Comparator.comparingLong(queued -> queued.queuedMillis))
@@ -304,10 +305,10 @@ destination = current;
                 tree.getRoot().findClientKey(certificate.client()) == null ? certificate : null,
                 bundle);
         Destination current = findDestination();
-if (current != null && current.member() == context.self) {
-pool.add(context.self, forward);
-} else if (current != null) {
-context.send(current.member(), forward);
+        if (current != null && current.member() == context.self) {
+            pool.add(context.self, forward);
+        } else if (current != null) {
+            context.send(current.member(), forward);
         }
     }
 
@@ -368,23 +369,22 @@ context.send(current.member(), forward);
                 + timeouts.getTransferMillis(precedingBytes) / 2;
     }
 
-
     /**
- * Bundles travel with the term votes, so that the term's second block carries them. They would delay those votes on a limited link, and in
- * a run of failed terms most candidates are never elected.
- */
-private @Nullable Destination findDestination() {
-    int member = votes.getLeader();
-    if (member < 0) {
-        member = candidate.getAsInt();
-        if (member < 0 || uplink.isLimited(member) || timeouts.getRun().termCount() > 1) {
-            return null;
+     * Bundles travel with the term votes, so that the term's second block carries them. They would delay those votes on a limited link, and in
+     * a run of failed terms most candidates are never elected.
+     */
+    private @Nullable Destination findDestination() {
+        int member = votes.getLeader();
+        if (member < 0) {
+            member = candidate.getAsInt();
+            if (member < 0 || uplink.isLimited(member) || timeouts.getRun().termCount() > 1) {
+                return null;
+            }
         }
+        return new Destination(context.getEpoch(), votes.getTerm(), member);
     }
-    return new Destination(context.getEpoch(), votes.getTerm(), member);
-}
 
-private Window getWindow(ProducerId producer) {
+    private Window getWindow(ProducerId producer) {
         return producer.member() == context.self ? windows.getFirst() : windows.getLast();
     }
 

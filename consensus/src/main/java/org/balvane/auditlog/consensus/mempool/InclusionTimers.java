@@ -29,7 +29,7 @@ public final class InclusionTimers {
         }
 
         /** Returns whether fair queueing explains its wait. */
-default boolean isWaitingForShare(long ageMillis) {
+        default boolean isWaitingForShare(long ageMillis) {
             return false;
         }
 

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.consensus.timing.LoadMeter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.SlidingSum;
+import org.balvane.auditlog.consensus.timing.LoadMeter;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Limits;
@@ -19,7 +19,7 @@ public final class MemberShares {
             2 * Context.TICK_MILLIS * Limits.MAX_PRODUCERS_PER_MEMBER / BundlePool.MAX_RUNS_PER_MEMBER;
 
     private final Context context;
-private final LoadMeter loadMeter;
+    private final LoadMeter loadMeter;
     private final SlidingSum totalBytes = new SlidingSum();
     private final List<SlidingSum> bytesByMember =
             Stream.generate(SlidingSum::new).limit(Limits.MAX_MEMBER_COUNT).toList();
@@ -28,7 +28,7 @@ private final LoadMeter loadMeter;
     private final long[] runLimitMillis = new long[Limits.MAX_MEMBER_COUNT];
 
     public MemberShares(Context context, LoadMeter loadMeter) {
-this.loadMeter = loadMeter;
+        this.loadMeter = loadMeter;
         this.context = context;
         Arrays.fill(runLimitMillis, Context.NEVER);
     }
@@ -54,8 +54,8 @@ this.loadMeter = loadMeter;
     }
 
     /** Returns whether the shard is overloaded and {@code member} gets its fair share. */
-boolean isLimitedToShare(int member) {
-return loadMeter.getLoad().isOverloaded() && getRecentBytes(bytesByMember.get(member)) > getFairShareBytes();
+    boolean isLimitedToShare(int member) {
+        return loadMeter.getLoad().isOverloaded() && getRecentBytes(bytesByMember.get(member)) > getFairShareBytes();
     }
 
     /** Returns whether a bundle of {@code member} that is {@code ageMillis} old may be waiting for that member's other producers. */

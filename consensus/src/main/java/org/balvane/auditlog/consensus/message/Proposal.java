@@ -15,7 +15,7 @@ public record Proposal(SignedHeader header, Bytes payload) implements Disseminat
 
     @Override
     public Delivery getDelivery() {
-        return  payload.length() <= 128 * 1024 ? Delivery.FORWARD : Delivery.BULK;
+        return payload.length() <= 128 * 1024 ? Delivery.FORWARD : Delivery.BULK;
     }
 
     @Override

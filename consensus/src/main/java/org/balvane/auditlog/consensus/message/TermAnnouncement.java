@@ -16,13 +16,13 @@ public record TermAnnouncement(TermProof proof) implements Message {
     }
 
     /** Every append waits for an election, and TCP on an idle connection needs a timeout to repair a lost packet. */
-@Override
-public Delivery getDelivery() {
-return proof instanceof TermProof.Elected ? Delivery.FORWARD : Delivery.CONTROL;
-}
+    @Override
+    public Delivery getDelivery() {
+        return proof instanceof TermProof.Elected ? Delivery.FORWARD : Delivery.CONTROL;
+    }
 
-@Override
-public void writeTo(Encoder encoder) {
+    @Override
+    public void writeTo(Encoder encoder) {
         encoder.write(TermProof.CODEC.tag(proof));
     }
 }

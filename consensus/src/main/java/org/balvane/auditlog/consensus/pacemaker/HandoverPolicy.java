@@ -29,7 +29,6 @@ public final class HandoverPolicy {
     /** The time for the weaker signs of a fault, which outlasts every queue. */
     static final long LASTING_MILLIS = 10_000;
 
-
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 4000;
 

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
-import org.balvane.auditlog.consensus.timing.LoadMeter;
-import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.message.Complaint;
@@ -12,6 +10,7 @@ import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.recovery.Recovery;
+import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.BlockValidator;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
 import org.balvane.auditlog.consensus.timing.Deadline;
 import org.balvane.auditlog.consensus.timing.FailedRun;
+import org.balvane.auditlog.consensus.timing.LoadMeter;
 import org.balvane.auditlog.consensus.timing.TimeoutFunction;
 import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.BlockHeader;
@@ -58,7 +58,7 @@ public final class Pacemaker {
     private final HealthClock health;
     private final Timeouts timeouts;
     private final LoadMeter loadMeter;
-private final TermKeeper terms;
+    private final TermKeeper terms;
     private final Elector elector;
     private final CandidateLottery lottery;
     private final Recovery recovery;
@@ -66,7 +66,7 @@ private final TermKeeper terms;
     private final BlockValidator validator;
     private final InclusionTimers inclusion;
     private final StatusExchange status;
-private final Alarm silenceAlarm;
+    private final Alarm silenceAlarm;
     private final Debouncer blockedDeposal = new Debouncer(JOIN_TIMEOUT_MILLIS);
     private State state = State.ELECTING;
     private long committedHeight;
@@ -94,7 +94,9 @@ private final Alarm silenceAlarm;
             VoteJournal votes,
             CertifiedHead head,
             HealthClock health,
-            Timeouts timeouts, LoadMeter loadMeter, TermKeeper terms,
+            Timeouts timeouts,
+            LoadMeter loadMeter,
+            TermKeeper terms,
             Elector elector,
             CandidateLottery lottery,
             Recovery recovery,
@@ -112,7 +114,7 @@ private final Alarm silenceAlarm;
         this.health = health;
         this.timeouts = timeouts;
         this.loadMeter = loadMeter;
-this.terms = terms;
+        this.terms = terms;
         this.elector = elector;
         this.lottery = lottery;
         this.recovery = recovery;
@@ -120,7 +122,7 @@ this.terms = terms;
         this.validator = validator;
         this.inclusion = inclusion;
         this.status = status;
-this.silenceAlarm = new Alarm(context);
+        this.silenceAlarm = new Alarm(context);
     }
 
     public void onTermChange(TermChange change) {
@@ -187,10 +189,11 @@ this.silenceAlarm = new Alarm(context);
     private boolean hasFallenSilent(int leader) {
         long timeoutMillis = timeouts.getSilenceMillis() + (wasShardBusy ? 0 : ProgressTracker.SILENCE_MILLIS);
         long remainingMillis = timeoutMillis - progress.getSilenceMillis(leader);
-if (remainingMillis > 0 && remainingMillis < Context.TICK_MILLIS) {
-silenceAlarm.setNoLaterThan(context.getTimeMillis() + remainingMillis);
-}
-return remainingMillis <= 0 && health.getMillis() - Math.max(leaderHeardMillis, getResumedMillis())
+        if (remainingMillis > 0 && remainingMillis < Context.TICK_MILLIS) {
+            silenceAlarm.setNoLaterThan(context.getTimeMillis() + remainingMillis);
+        }
+        return remainingMillis <= 0
+                && health.getMillis() - Math.max(leaderHeardMillis, getResumedMillis())
                         >= timeoutMillis - 2 * Context.TICK_MILLIS;
     }
 
@@ -286,7 +289,8 @@ return remainingMillis <= 0 && health.getMillis() - Math.max(leaderHeardMillis, 
                     case ELECTING -> timeouts.getMillis(Deadline.ELECTION, payloadBytes);
                     case STARTING -> timeouts.getMillis(Deadline.TERM_START, payloadBytes);
                     case RUNNING ->
-                        Timeouts.getMaxBlockIntervalMillis(progressMillis - startedMillis) + loadMeter.getLoad().leaderQueueMillis()
+                        Timeouts.getMaxBlockIntervalMillis(progressMillis - startedMillis)
+                                + loadMeter.getLoad().leaderQueueMillis()
                                 + (isVotingOpen()
                                         ? timeouts.getUnshortenedMillis(Deadline.CHECKPOINT, payloadBytes)
                                         : timeouts.getMillis(Deadline.CHECKPOINT, payloadBytes));

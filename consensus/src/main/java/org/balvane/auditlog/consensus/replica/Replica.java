@@ -289,7 +289,8 @@ public final class Replica {
                 lottery::getWinner);
 
         pool = new BundlePool(context, estimator, tree, votes, elector::getCandidate);
-forwarder = new Forwarder(context, estimator, uplink, window, tree, votes, timeouts, pool, elector::getCandidate);
+        forwarder =
+                new Forwarder(context, estimator, uplink, window, tree, votes, timeouts, pool, elector::getCandidate);
         proposer = new Proposer(
                 context,
                 timeouts,
@@ -314,7 +315,11 @@ forwarder = new Forwarder(context, estimator, uplink, window, tree, votes, timeo
                 tree,
                 votes,
                 head,
-                health, timeouts, loadMeter, terms, elector,
+                health,
+                timeouts,
+                loadMeter,
+                terms,
+                elector,
                 lottery,
                 recovery,
                 convictions,

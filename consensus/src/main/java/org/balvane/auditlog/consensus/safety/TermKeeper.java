@@ -45,7 +45,6 @@ public final class TermKeeper {
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
-            
             IntConsumer onPeerAhead,
             Runnable onTermChange) {
         this.context = context;
@@ -53,7 +52,7 @@ public final class TermKeeper {
         this.tree = tree;
         this.votes = votes;
         this.head = head;
-        
+
         this.onPeerAhead = onPeerAhead;
         this.onTermChange = onTermChange;
     }
@@ -61,8 +60,6 @@ public final class TermKeeper {
     public List<TermChange> getHistory() {
         return List.copyOf(history);
     }
-
-
 
     public @Nullable Suspicion findSuspicion(int member) {
         return suspicions.get(member);
@@ -152,7 +149,7 @@ public final class TermKeeper {
             votes.update(votes.get().withProof(proof));
         }
         if (proof instanceof TermProof.Elected elected) {
-            
+
             PrepareCertificate parent = elected.election().highestLock();
             if (parent != null) {
                 tree.trackRequired(
@@ -195,7 +192,7 @@ public final class TermKeeper {
         }
         votes.update(state);
         suspicions.clear();
-        
+
         onTermChange.run();
         context.listener.onTermChange(change);
     }

@@ -22,9 +22,9 @@ public final class LoadMeter {
     private static final long SATURATION_HOLD_MILLIS = 5000;
 
     /** The leader chooses the time between its blocks, so it must not gain more than this by it. */
-private static final long MAX_LEADER_QUEUE_MILLIS = 2000;
+    private static final long MAX_LEADER_QUEUE_MILLIS = 2000;
 
-private final Context context;
+    private final Context context;
     private final NetworkEstimator estimator;
     private final Uplink uplink;
     private final BlockTree tree;
@@ -95,16 +95,19 @@ private final Context context;
         long blockAgeMillis = now - tree.getOldestProposalMillis(votes.getTerm(), now);
 
         boolean areProcessorsSaturated = now - processorsMillis < THROUGHPUT_PERIOD_MILLIS;
-// The leader alone receives all forwards, so its queue for a processor is the longest, and shows in the time between its blocks.
-long leaderQueueMillis = areProcessorsSaturated && timeouts.getRun().termCount() == 0 ? Math.min(2 * timeouts.getCheckpointGapMillis(), MAX_LEADER_QUEUE_MILLIS) : 0;
-load = new Load( isThroughputAtLimit()
-                        || isOwnLinkSaturated
-                        || health.wasQuorumSlow()
-                        || areProcessorsSaturated,
-                health.isQuorumSettling() || leaderQueueMillis > timeouts.getSustainedTurnaroundMillis(0)
+        // The leader alone receives all forwards, so its queue for a processor is the longest, and shows in the time
+        // between its blocks.
+        long leaderQueueMillis = areProcessorsSaturated && timeouts.getRun().termCount() == 0
+                ? Math.min(2 * timeouts.getCheckpointGapMillis(), MAX_LEADER_QUEUE_MILLIS)
+                : 0;
+        load = new Load(
+                isThroughputAtLimit() || isOwnLinkSaturated || health.wasQuorumSlow() || areProcessorsSaturated,
+                health.isQuorumSettling()
+                        || leaderQueueMillis > timeouts.getSustainedTurnaroundMillis(0)
                         || (arePeerLinksSaturated && blockAgeMillis > timeouts.getSustainedTurnaroundMillis(0)),
-                isOwnLinkSaturated, leaderQueueMillis);
-}
+                isOwnLinkSaturated,
+                leaderQueueMillis);
+    }
 
     private boolean isThroughputAtLimit() {
         long now = context.getTimeMillis();

@@ -6,7 +6,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 public final class RecentMinimum {
     private static final long PERIOD_MILLIS = 5000;
 
-private long minimum = Long.MAX_VALUE;
+    private long minimum = Long.MAX_VALUE;
     private long previousMinimum = Long.MAX_VALUE;
     private long rotatedMillis = Context.NEVER;
 

@@ -6,9 +6,9 @@ public final class TimeoutFunction {
     public static final long FULL_SLACK_MILLIS = 720;
 
     /** What failed terms may waste together before their timeouts are strict. */
-static final long SHARED_ALLOWANCE_MILLIS = 3 * FULL_SLACK_MILLIS;
+    static final long SHARED_ALLOWANCE_MILLIS = 3 * FULL_SLACK_MILLIS;
 
-/** Covers one retransmission. */
+    /** Covers one retransmission. */
     static final long MIN_SLACK_MILLIS = 120;
 
     /** The slack of f faulty leaders in a row. P8 has room for it whatever f is, so smaller shards keep more per term. */

@@ -13,14 +13,12 @@ public final class Timeouts {
     /** The time between blocks without entries. It doubles in a shard that has logged none for {@link #IDLE_SHARD_MILLIS}. */
     public static final long IDLE_INTERVAL_MILLIS = 250;
 
-
-
     private static final long IDLE_SHARD_MILLIS = 5000;
 
-/** No progress timeout is longer, so that a connected quorum resumes within 10 s (P8). */
-public static final long MAX_TIMEOUT_MILLIS = 5000;
+    /** No progress timeout is longer, so that a connected quorum resumes within 10 s (P8). */
+    public static final long MAX_TIMEOUT_MILLIS = 5000;
 
-private static final int YOUNG_TERM_DIVISOR = 4;
+    private static final int YOUNG_TERM_DIVISOR = 4;
 
     /** A leader keeps its term through a pause of this length. */
     public static final long MAX_PAUSE_MILLIS = 500;
@@ -51,11 +49,11 @@ private static final int YOUNG_TERM_DIVISOR = 4;
     }
 
     /** Returns the recent peak of the time between checkpoints with entries. */
-long getCheckpointGapMillis() {
-return checkpointGapMillis.get();
-}
+    long getCheckpointGapMillis() {
+        return checkpointGapMillis.get();
+    }
 
-public long getIdleIntervalMillis() {
+    public long getIdleIntervalMillis() {
         return context.getTimeMillis() - treeGrownMillis >= IDLE_SHARD_MILLIS
                 ? 2 * IDLE_INTERVAL_MILLIS
                 : IDLE_INTERVAL_MILLIS;
@@ -88,7 +86,6 @@ public long getIdleIntervalMillis() {
         return getTurnaroundMillis(payloadBytes) - TimeoutFunction.FULL_SLACK_MILLIS / 2;
     }
 
-
     /** Returns the round of signatures from a block's commit to its checkpoint, which no turnaround includes. */
     public long getSigningMillis() {
         return estimator.getHopMillis();
@@ -114,7 +111,6 @@ public long getIdleIntervalMillis() {
         return payloadBytes * TRANSFER_FACTOR / linkRate
                 + payloadBytes * estimator.getWorkMillis() / DeliveryWindow.MIN_BYTES;
     }
-
 
     /**
      * Returns whether several leaders in a row have failed, and all of them may be faulty. Up to f can, so each gets

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -102,12 +101,7 @@ class ComplaintScenarioTest {
     @Test
     void memberWithAThousandProducersEndsNoTerm() {
         Settings settings = Scenario.createSettings(4);
-        settings.tuning = new Tuning(
-                50,
-                Tuning.DEFAULT.dataChunkPercent(),
-                false,
-                Tuning.DEFAULT.maxUncodedFanOutBytes(),
-                Tuning.DEFAULT.snapshotLagBlocks());
+        settings.tuning = Scenario.createFixedIntervalTuning(50);
         Scenario scenario = new Scenario(settings);
         int member = scenario.getFollower();
         for (int count = 0; count < 1000; count++) {

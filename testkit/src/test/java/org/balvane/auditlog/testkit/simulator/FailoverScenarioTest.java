@@ -47,7 +47,6 @@ class FailoverScenarioTest {
         assertThat(listHandovers()).containsExactly(Handover.DEGRADED);
     }
 
-
     @Test
     void failingDisksOfSuccessiveLeadersCauseAHandoverEach() {
         for (int count = 0; count < 3; count++) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LieTest {
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FALSE_COMPLAINTS")
-void lyingFollowersCannotEndATermOrLowerAScore(Lie lie) {
+    void lyingFollowersCannotEndATermOrLowerAScore(Lie lie) {
         Scenario scenario = Scenario.startWithLiars(7, 2);
 
         scenario.shard.setLies(Set.of(lie));

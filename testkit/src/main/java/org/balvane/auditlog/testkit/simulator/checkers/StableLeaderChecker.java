@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
-import org.balvane.auditlog.format.Report;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.simulator.Property;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
@@ -93,11 +93,14 @@ final class StableLeaderChecker extends Checker {
     }
 
     /** The ledger limits how often such a member ends a term. */
-private boolean hasComplaintOfUnhealthyMember(Block block) {
-return block.payload().records().stream().anyMatch(record -> record instanceof Report report && report.isComplaintAbout(block.header().leadership()) && !healthyMembers.contains(report.observer()));
-}
+    private boolean hasComplaintOfUnhealthyMember(Block block) {
+        return block.payload().records().stream()
+                .anyMatch(record -> record instanceof Report report
+                        && report.isComplaintAbout(block.header().leadership())
+                        && !healthyMembers.contains(report.observer()));
+    }
 
-private void check(BlockHeader header, boolean hasComplaintOfUnhealthyMember) {
+    private void check(BlockHeader header, boolean hasComplaintOfUnhealthyMember) {
         if (header.term() != newest.term() && !newest.isTermRenewedBy(header.leader())) {
             boolean isResignation = newest.handover() == Handover.ROLLBACK
                     ? !newest.summary().eligible().contains(newest.leader())
@@ -117,7 +120,8 @@ private void check(BlockHeader header, boolean hasComplaintOfUnhealthyMember) {
         require(
                 !established
                         || Math.min(healthyMillis, shard.getTimeMillis() - tenureStartMillis) < VERDICT_DELAY_MILLIS
-                        || hasComplaintOfUnhealthyMember || (header.handover() != Handover.VERDICT && header.handover() != Handover.DEGRADED),
+                        || hasComplaintOfUnhealthyMember
+                        || (header.handover() != Handover.VERDICT && header.handover() != Handover.DEGRADED),
                 () -> "healthy leader " + header.leader() + " hands over with cause " + header.handover());
     }
 

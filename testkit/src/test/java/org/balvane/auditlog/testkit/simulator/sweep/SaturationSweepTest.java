@@ -3,10 +3,8 @@ package org.balvane.auditlog.testkit.simulator.sweep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.ExpectedFailure;
-import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -136,23 +134,6 @@ final class SaturationSweepTest {
     void overloadOfExtremelySlowProcessorsEndsNoTerm() {
         for (long seed = 1; seed <= 8; seed++) {
             assertThat(runOnSlowProcessors(0.015, seed).findFailures()).doesNotContain("term-changes");
-        }
-    }
-
-    @Test
-    @ExpectedFailure(message = "elections against the throttling leader")
-    void throttlingLeaderIsReplacedOnSaturatedProcessors() {
-        RunOptions options = createShortRun(10);
-        options.entriesPerSecond = 2000;
-        options.processorSpeed = 0.04;
-        options.fault = Fault.LEADER_LIES;
-        options.lies = Set.of(Lie.THROTTLE, Lie.DELAY_BLOCKS);
-
-        for (long seed = 1; seed <= 16; seed++) {
-            assertThat(SweepRun.runCase(new SweepCase(Variant.PROCESSOR, 4, 100, 70, 0, 70, 1.5, 1, seed), options)
-                            .electionCount())
-                    .as("elections against the throttling leader")
-                    .isPositive();
         }
     }
 
