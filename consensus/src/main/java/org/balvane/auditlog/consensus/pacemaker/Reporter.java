@@ -10,7 +10,6 @@ import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
-import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
@@ -27,7 +26,7 @@ public final class Reporter {
     private final ProgressTracker progress;
     private final BlockTree tree;
     private final VoteJournal votes;
-    private final CertifiedHead head;
+    
     private final HealthClock health;
     private final RecordPool records;
     private final ComplaintPolicy complaints;
@@ -44,7 +43,7 @@ public final class Reporter {
             ProgressTracker progress,
             BlockTree tree,
             VoteJournal votes,
-            CertifiedHead head,
+            
             HealthClock health,
             RecordPool records,
             ComplaintPolicy complaints,
@@ -53,7 +52,7 @@ public final class Reporter {
         this.progress = progress;
         this.tree = tree;
         this.votes = votes;
-        this.head = head;
+        
         this.health = health;
 
         this.records = records;

@@ -307,7 +307,7 @@ public final class Replica {
         escalator = new Escalator(
                 context, uplink, tree, head, health, timeouts, progress, loadMeter, shares, forwarder, censorship);
         complaints = new ComplaintPolicy(context, tree, head, health, loadMeter, escalator, inclusion);
-        reporter = new Reporter(context, progress, tree, votes, head, health, records, complaints, recovery);
+        reporter = new Reporter(context, progress, tree, votes, health, records, complaints, recovery);
         pacemaker = new Pacemaker(
                 context,
                 peers,
