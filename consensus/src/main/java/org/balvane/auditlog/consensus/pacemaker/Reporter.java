@@ -26,7 +26,7 @@ public final class Reporter {
     private final ProgressTracker progress;
     private final BlockTree tree;
     private final VoteJournal votes;
-    
+
     private final HealthClock health;
     private final RecordPool records;
     private final ComplaintPolicy complaints;
@@ -43,7 +43,6 @@ public final class Reporter {
             ProgressTracker progress,
             BlockTree tree,
             VoteJournal votes,
-            
             HealthClock health,
             RecordPool records,
             ComplaintPolicy complaints,
@@ -52,7 +51,7 @@ public final class Reporter {
         this.progress = progress;
         this.tree = tree;
         this.votes = votes;
-        
+
         this.health = health;
 
         this.records = records;
