@@ -27,7 +27,11 @@ public final class AdmissionLimit {
     private long savedBytes;
     private int growingPeriodCount;
 
-    public AdmissionLimit(long nowMillis) {
+    public AdmissionLimit() {
+        this(Futures.getTimeMillis());
+    }
+
+    AdmissionLimit(long nowMillis) {
         periodStartMillis = nowMillis;
     }
 
@@ -36,8 +40,9 @@ public final class AdmissionLimit {
         offeredBytes.add(byteCount);
     }
 
-    /** Takes receipts for {@code byteCount}, after which the queue holds {@code queuedBytes}, of which {@code sentBytes} are sent. */
-    public synchronized void recordSaved(long nowMillis, long byteCount, long queuedBytes, long sentBytes) {
+    /** Takes receipts for {@code byteCount}, after which the queue holds {@code queuedBytes}, of which {@code sentBytes} are sent. No limit begins while the shard {@code isWarmingUp}. */
+    synchronized void recordSaved(
+            long nowMillis, long byteCount, long queuedBytes, long sentBytes, boolean isWarmingUp) {
         savedBytes += byteCount;
         long periodMillis = nowMillis - periodStartMillis;
         if (queuedBytes == 0) {
@@ -46,7 +51,9 @@ public final class AdmissionLimit {
         if (periodMillis < MIN_PERIOD_MILLIS) {
             return;
         }
-        growingPeriodCount = offeredBytes.sumThenReset() > savedBytes && queuedBytes > 0 ? growingPeriodCount + 1 : 0;
+        growingPeriodCount = offeredBytes.sumThenReset() > savedBytes && queuedBytes > 0 && !isWarmingUp
+                ? growingPeriodCount + 1
+                : 0;
         double millisPerByte = (double) periodMillis / Math.max(1, savedBytes);
         double drainMillis = (queuedBytes - sentBytes) * millisPerByte;
         boolean isOverloaded = limitBytes == UNLIMITED

@@ -23,7 +23,7 @@ final class AppendBuffer {
         }
     }
 
-    private final AdmissionLimit admission = new AdmissionLimit(Futures.getTimeMillis());
+    private final AdmissionLimit admission = new AdmissionLimit();
     private final AtomicLong usedBytes = new AtomicLong();
     private final int maxBytes;
     private final Permits freeBytes;
@@ -51,8 +51,8 @@ final class AppendBuffer {
     }
 
     /** Adapts the capacity to receipts for {@code savedBytes}, which are released already. Only one thread may call it. */
-    void updateCapacity(long savedBytes, long sentBytes) {
-        admission.recordSaved(Futures.getTimeMillis(), savedBytes, usedBytes.get(), sentBytes);
+    void updateCapacity(long savedBytes, long sentBytes, boolean isWarmingUp) {
+        admission.recordSaved(Futures.getTimeMillis(), savedBytes, usedBytes.get(), sentBytes, isWarmingUp);
         int newCapacityBytes = Math.clamp(admission.getLimitBytes(), Limits.MAX_SUBMITTED_BUNDLE_BYTES, maxBytes);
         freeBytes.addPermits(newCapacityBytes - capacityBytes);
         capacityBytes = newCapacityBytes;

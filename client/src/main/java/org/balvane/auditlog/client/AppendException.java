@@ -47,4 +47,11 @@ public final class AppendException extends IOException {
     public boolean mayBeSaved() {
         return mayBeSaved;
     }
+
+    /** An event loop creates most of them, and under overload one for each entry, so a stack trace would only cost time. */
+    @Override
+    @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+    public Throwable fillInStackTrace() {
+        return this;
+    }
 }

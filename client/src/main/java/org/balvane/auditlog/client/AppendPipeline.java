@@ -72,6 +72,7 @@ final class AppendPipeline {
     private final StallDetector stallDetector;
     private final Hedger hedger;
     private final LagDetector lagDetector;
+    private final WarmupQuery warmup;
     private @Nullable SignedSequence sequence;
     private @Nullable CompletableFuture<ProducerState> stateQuery;
     private MemberSet rejectingMembers = MemberSet.EMPTY;
@@ -102,6 +103,7 @@ final class AppendPipeline {
         this.link = new AppendLink(shard, this::resendAll, this::handleMessage);
         this.stallDetector = new StallDetector(shard, link);
         this.hedger = new Hedger(shard, link, window);
+        this.warmup = new WarmupQuery(shard);
         this.lagDetector = new LagDetector(shard, link);
         if (start != null) {
             startSequence(start);
@@ -153,6 +155,10 @@ final class AppendPipeline {
 
     boolean isStopped() {
         return terminalError != null;
+    }
+
+    boolean isWarmingUp() {
+        return warmup.isWarmingUp();
     }
 
     long getSignedBytes() {
@@ -370,7 +376,7 @@ final class AppendPipeline {
                     window::removeSaved);
             if (signedBytes < previousBytes) {
                 if (automatic) {
-                    buffer.updateCapacity(previousBytes - signedBytes, signedBytes);
+                    buffer.updateCapacity(previousBytes - signedBytes, signedBytes, isWarmingUp());
                 }
                 link.recordProgress();
                 rejectingMembers = MemberSet.EMPTY;
@@ -440,6 +446,7 @@ final class AppendPipeline {
             refuseLateEntries();
         }
         lagDetector.checkLag(window.getWaitedMillis());
+        warmup.queryNode(link.getConnection(), window.getWaitedMillis());
         if (findStall() != null) {
             // On busy hosts a handshake takes seconds, in which the receipts often arrive.
             link.dialReplacement(this::leaveStalledNode);

@@ -72,9 +72,10 @@ public final class Producer implements AutoCloseable {
         return pipeline.describeLastProblem();
     }
 
-    /** Returns the buffered bytes of the entries that are sent and have no receipt. */
-    public long getSentBytes() {
-        return pipeline.getSignedBytes();
+    /** Tells {@code limit}, that of the caller's queue of {@code queuedBytes}, about receipts for {@code savedBytes}. */
+    public void updateLimit(AdmissionLimit limit, long savedBytes, long queuedBytes) {
+        limit.recordSaved(
+                Futures.getTimeMillis(), savedBytes, queuedBytes, pipeline.getSignedBytes(), pipeline.isWarmingUp());
     }
 
     /** Stops submitting and fails the entries without a receipt, which may still be saved. */

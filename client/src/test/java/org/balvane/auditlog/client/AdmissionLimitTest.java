@@ -13,6 +13,7 @@ final class AdmissionLimitTest {
     private long queuedBytes;
     private long refusedBytes;
     private long savedBytes;
+    private boolean isWarmingUp;
 
     /** The send window holds {@code latencyMillis} of what the shard saves. */
     private void runLoad(long durationMillis, long offeredPerStep, long savedPerStep, long latencyMillis) {
@@ -28,7 +29,7 @@ final class AdmissionLimitTest {
                 queuedBytes -= stepBytes;
                 savedBytes += stepBytes;
                 long sentBytes = Math.min(queuedBytes, savedPerStep * latencyMillis / STEP_MILLIS);
-                limit.recordSaved(nowMillis, stepBytes, queuedBytes, sentBytes);
+                limit.recordSaved(nowMillis, stepBytes, queuedBytes, sentBytes, isWarmingUp);
             }
         }
     }
@@ -68,6 +69,16 @@ final class AdmissionLimitTest {
         runLoad(5000, 10, 100, 200);
         runLoad(STEP_MILLIS, 20_000, 100, 200);
         runLoad(20_000, 10, 100, 200);
+        assertThat(refusedBytes).isZero();
+        assertThat(queuedBytes).isZero();
+    }
+
+    @Test
+    void backlogOfAColdStartCausesNoRefusal() {
+        isWarmingUp = true;
+        runLoad(8000, 80, 30, 500);
+        isWarmingUp = false;
+        runLoad(30_000, 80, 100, 200);
         assertThat(refusedBytes).isZero();
         assertThat(queuedBytes).isZero();
     }

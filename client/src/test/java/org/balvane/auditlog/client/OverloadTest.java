@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.Test;
 
 final class OverloadTest extends ClientTestBase {
@@ -51,6 +52,13 @@ final class OverloadTest extends ClientTestBase {
             }
         }
         assertThat(listSavedNumbers()).isEqualTo(savedNumbers).isNotEmpty().hasSizeLessThan(ENTRY_COUNT);
+    }
+
+    @Test
+    void coldNodeCausesNoRefusal() throws Exception {
+        setLie(0, Response.Warmup.class, _ -> new Response.Warmup(Response.Warmup.MAX_MILLIS));
+        overloadShard(Duration.ZERO, ENTRY_COUNT).forEach(CompletableFuture::join);
+        assertThat(listSavedNumbers()).hasSize(ENTRY_COUNT);
     }
 
     @Test

@@ -49,14 +49,19 @@ public final class ClientPool implements AppendTarget {
 
     @Override
     public CompletableFuture<Result> appendEntry(int member, Entry entry) throws IOException, InterruptedException {
-        return getClient(member)
+        CompletableFuture<Result> result = new CompletableFuture<>();
+        // A dependent stage would wrap each refusal in an exception with a stack trace.
+        var _ = getClient(member)
                 .append(entry, Duration.ZERO)
-                .thenApply(saved -> new Result(
-                        saved.getCheckpoint(),
-                        saved.getIndex(),
-                        saved.getProducer(),
-                        saved.getSequence(),
-                        saved.getLeafHash()));
+                .handle((saved, error) -> error != null
+                        ? result.completeExceptionally(error)
+                        : result.complete(new Result(
+                                saved.getCheckpoint(),
+                                saved.getIndex(),
+                                saved.getProducer(),
+                                saved.getSequence(),
+                                saved.getLeafHash())));
+        return result;
     }
 
     @Override

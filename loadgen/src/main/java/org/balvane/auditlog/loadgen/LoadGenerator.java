@@ -91,7 +91,7 @@ public final class LoadGenerator {
 
     private void sendEntry(PlannedEntry planned, long relativeNanos, long sentNanos, long measuredFromNanos)
             throws IOException, InterruptedException {
-        var _ = target.appendEntry(planned.member(), planned.entry()).whenComplete((saved, error) -> {
+        var _ = target.appendEntry(planned.member(), planned.entry()).handle((saved, error) -> {
             long nowNanos = System.nanoTime();
             try {
                 if (error == null) {
@@ -121,6 +121,7 @@ public final class LoadGenerator {
             } finally {
                 countCompletion();
             }
+            return null;
         });
     }
 

@@ -220,7 +220,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
             reply.headers()
                     .set(HttpHeaderNames.CONNECTION, keepsAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
             Executor executor = reply.isStreamed() ? Thread::startVirtualThread : channel.eventLoop();
-            return previous.thenRun(() -> executor.execute(() -> completeRequest(request, reply, sent)));
+            var _ = previous.thenRun(() -> executor.execute(() -> completeRequest(request, reply, sent)));
+            return reply;
         });
     }
 

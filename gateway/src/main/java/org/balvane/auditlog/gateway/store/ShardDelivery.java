@@ -396,8 +396,7 @@ final class ShardDelivery implements Delivery.Store {
         activeProducer = producer;
         rangeProgress = start;
         try {
-            queue.setSentBytes(producer::getSentBytes);
-            queue.setProblem(producer::describeLastProblem);
+            queue.setProducer(producer);
             return delivery.deliverRange(producer, start.next().number(), endNumber);
         } finally {
             activeProducer = null;

@@ -10,9 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.balvane.auditlog.client.AdmissionLimit;
+import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
@@ -38,13 +38,13 @@ final class ShardQueue {
     private final Bytes appendedEndKey;
     private final MissingReceipts missingReceipts;
 
-    private final AdmissionLimit admission = new AdmissionLimit(getTimeMillis());
+    private final AdmissionLimit admission = new AdmissionLimit();
     /** As the client counts them. */
     private final AtomicLong queuedBytes = new AtomicLong();
     /** Used by the thread that writes the shard's receipts only: the indexes of the entries that its batch removes. */
     private Encoder removedIndexes = new Encoder();
 
-    private volatile LongSupplier sentBytes = () -> 0;
+    private volatile @Nullable Producer lastProducer;
     private volatile Supplier<String> problemDescription = () -> "";
 
     // Guarded by this.
@@ -117,9 +117,10 @@ final class ShardQueue {
         return queuedBytes.get() > admission.getLimitBytes();
     }
 
-    /** {@code supplier} gives the bytes that are sent and have no receipt. */
-    void setSentBytes(LongSupplier supplier) {
-        sentBytes = supplier;
+    /** {@code producer} sends the entries from now on. */
+    void setProducer(Producer producer) {
+        lastProducer = producer;
+        setProblem(producer::describeLastProblem);
     }
 
     synchronized Position getSavedEnd() {
@@ -271,14 +272,14 @@ final class ShardQueue {
             waiter = waitersByNumber.remove(after.next().number() - 1);
         }
         int savedBytes = length + ShardDelivery.ENTRY_OVERHEAD_BYTES;
-        admission.recordSaved(getTimeMillis(), savedBytes, queuedBytes.addAndGet(-savedBytes), sentBytes.getAsLong());
+        long remainingBytes = queuedBytes.addAndGet(-savedBytes);
+        Producer producer = lastProducer;
+        if (producer != null) {
+            producer.updateLimit(admission, savedBytes, remainingBytes);
+        }
         onBytesFreed.accept(length);
         if (waiter != null) {
             waiter.complete(receipt);
         }
-    }
-
-    private static long getTimeMillis() {
-        return System.nanoTime() / 1_000_000;
     }
 }

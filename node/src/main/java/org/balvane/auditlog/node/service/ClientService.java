@@ -62,6 +62,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final WorkQueue proofs;
     private final LookupIndex lookupIndex;
     private final RecordAdmission records;
+    private final WarmupMeter warmup = new WarmupMeter();
     private final ResponseBudget responseBudget = new ResponseBudget();
     private final Set<ClientSession> sessions = new HashSet<>();
     private final SequencedMap<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
@@ -111,6 +112,9 @@ public final class ClientService implements Acceptor, AutoCloseable {
 
     /** Sends the receipts and releases the reads that {@code certified} covers. The store has committed {@code blocks}. */
     public void onCheckpoint(List<Block> blocks, CertifiedHeader certified) {
+        warmup.recordCheckpoint(
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+                certified.header().treeSize());
         if (!producers.isEmpty()) {
             sendReceipts(blocks, certified);
         }
@@ -294,6 +298,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.SubmitRevocation(ClientRevocation revocation) ->
                 revocations.submitRevocation(session, requestId, revocation);
+            case Request.GetWarmup _ -> session.respond(requestId, warmup.getWarmup());
             case Request.GetCustodyStatus _ -> session.respond(requestId, replica.getCustodyStatus());
             case Request.GetVoteDelays _ -> session.respond(requestId, replica.getVoteDelays());
             case Request.GetRelease _ -> session.respond(requestId, upgrades.getReleaseStatus());

@@ -74,6 +74,7 @@ public sealed interface Request extends Encodable {
                     41,
                     GetCeremonyFile.class,
                     decoder -> new GetCeremonyFile(decoder.readEnum(CeremonyFile.Step.class)))
+            .register(55, GetWarmup.class, decoder -> new GetWarmup())
             .register(25, GetCustodyStatus.class, decoder -> new GetCustodyStatus())
             .register(63, GetVoteDelays.class, decoder -> new GetVoteDelays());
 
@@ -269,6 +270,12 @@ public sealed interface Request extends Encodable {
         public void writeTo(Encoder encoder) {
             encoder.writeRaw(IndexRequest.CODEC.encode(query));
         }
+    }
+
+    /** Asks for a {@link Response.Warmup}. */
+    record GetWarmup() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
     }
 
     /** Asks for a {@link CustodyStatus}. */

@@ -7,6 +7,7 @@ import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
@@ -21,6 +22,7 @@ public sealed interface Response extends Encodable
         permits IndexResponse,
                 Response.Accepted,
                 Response.Refusal,
+                Response.Warmup,
                 Response.NewConfiguration,
                 Response.Receipts,
                 Response.Conflict,
@@ -79,6 +81,7 @@ public sealed interface Response extends Encodable
             .register(46, IndexResponse.Digest.class, decoder -> new IndexResponse.Digest(decoder.readHash()))
             .register(47, IndexResponse.Proofs.class, IndexResponse.Proofs::readFrom)
             .register(40, CeremonyFile.class, CeremonyFile::readFrom)
+            .register(55, Warmup.class, decoder -> new Warmup(decoder.readU16()))
             .register(20, CustodyStatus.class, CustodyStatus::readFrom)
             .register(63, VoteDelays.class, VoteDelays::readFrom)
             .register(18, ReleaseStatus.class, ReleaseStatus::readFrom)
@@ -102,6 +105,20 @@ public sealed interface Response extends Encodable
     record Accepted() implements Response {
         @Override
         public void writeTo(Encoder encoder) {}
+    }
+
+    /** How much more load the node needs after its start to reach its usual speed. */
+    record Warmup(int remainingMillis) implements Response {
+        public static final int MAX_MILLIS = 20_000;
+
+        public Warmup {
+            FormatException.checkRange("remainingMillis", remainingMillis, 0, MAX_MILLIS);
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeU16(remainingMillis);
+        }
     }
 
     record Refusal(RefusalReason reason, String detail) implements Response {
