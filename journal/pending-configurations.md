@@ -34,8 +34,10 @@ A learner gets only heartbeats, and fetches ranges like any node that is behind.
 
 In the simulator on `wan`, the longest wait of an append was 377 ms while a shard grew from 4 to 16 members in five changes and shrank to 7 in one, and 786 ms while one of 45 gained two and lost three.
 
+On real processes, two shards on 23 busy cores grew from 4 to 16 members (by 1, 2, 3, 4 and 2) and shrank to 7, while one member appended 1,029 entries a second on loopback. In that one run, all 123,469 entries got a receipt,
+with a p99 of 76 ms and a longest wait of 532 ms. The additions took 8 to 20 s each, with the start of the new processes, and the removal 4 s.
+
 ## Left to do, in order
 
 1. The fault plans of `bin/check-promises` have no step that changes the members, and the checker's verdicts on pauses take `q` from genesis. Its proofs follow the voters.
 2. In the campaign, liars are members of genesis, and never more than its `f`.
-3. `status` does not say which condition delays a pending change.

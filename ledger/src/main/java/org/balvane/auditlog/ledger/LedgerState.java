@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import org.balvane.auditlog.format.Configuration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Block;
@@ -310,24 +311,21 @@ public final class LedgerState {
     }
 
     public Standing getStanding(int member) {
-        if (!getConfigurations().getNewest().isVoter(member)) {
-            return new Standing(
-                    0,
-                    false,
-                    false,
-                    0,
-                    getLearners().contains(member)
-                                    || member >= getConfigurations().getNewest().getSlotCount()
-                            ? "joining"
-                            : "retired");
+        Configuration current = getConfigurations().getNewest();
+        if (!current.isVoter(member)) {
+            return new Standing(0, false, false, 0, getLearners().contains(member) || member >= current.getSlotCount() ? "joining" + describeDelay() : "retired");
         }
         LedgerSummary summary = header.summary();
         // The members that a REMOTE handover omits from the header still pass the gate.
         Gate gate = header.handover() == Handover.REMOTE
                 ? contents.computeGate(MemberSet.EMPTY)
                 : new Gate(summary.eligible(), summary.banned());
-        return gate.getStanding(
+        Standing standing = gate.getStanding(
                 member, contents.reputation().members().get(member), summary.window(), member == header.leader());
+        SignedConfiguration pending = getPendingConfiguration();
+        return pending == null || pending.configuration().isVoter(member)
+                ? standing
+                : new Standing(standing.score(), standing.eligible(), standing.banned(), standing.strikes(), standing.reason() + "; leaving" + describeDelay());
     }
 
     /**
@@ -340,6 +338,12 @@ public final class LedgerState {
         } catch (VerificationException e) {
             throw new InvalidBlockException(block.header(), e);
         }
+    }
+
+    private String describeDelay() {
+        SignedConfiguration pending = getPendingConfiguration();
+        String delay = pending == null ? null : findViolation(pending);
+        return delay == null ? "" : ", but " + delay;
     }
 
     StateContents getContents() {

@@ -68,6 +68,7 @@ final class MemberChangeTest {
         SignedConfiguration successor = announceChange(0, MemberSet.of(0, 1, 2));
         appendReports(0, 1, 2, 3, 4);
         assertThat(chain.getState().findViolation(successor)).contains("only [3, 4] have reported");
+        assertThat(chain.getState().getStanding(0).reason()).contains("leaving, but of the next voters, only [3, 4]");
 
         appendReports(5);
 

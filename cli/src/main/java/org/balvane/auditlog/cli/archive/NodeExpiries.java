@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.archive;
 
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.format.Configuration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -29,10 +32,7 @@ record NodeExpiries(
         Successors successors = directory.readSuccessors();
         ConfigurationChain chain = genesis.extendAll(successors);
         // An epoch that the node has not activated may have given its number to another member.
-        String name = chain.getConfiguration(successors.getLastEpoch())
-                .members()
-                .get(member)
-                .name();
+        String name = getMemberName(chain.getConfiguration(successors.getLastEpoch()), member);
         List<SegmentRange> pruned = directory.listPruned();
         Expiry own = null;
         Expiry excusing = null;
@@ -61,10 +61,13 @@ record NodeExpiries(
     /** Returns the value of {@link #memberName} without reading a record. */
     static String readMemberName(DataDirectory directory, ConfigurationChain genesis)
             throws IOException, VerificationException {
-        return genesis.extendAll(directory.readSuccessors())
-                .getNewest()
-                .members()
-                .get(directory.getMember())
-                .name();
+        return getMemberName(genesis.extendAll(directory.readSuccessors()).getNewest(), directory.getMember());
+    }
+
+    private static String getMemberName(Configuration configuration, int member) {
+        if (member >= configuration.getSlotCount()) {
+            throw new CommandException(ExitCode.UNAVAILABLE, "the node of member " + member + " is in epoch " + configuration.epoch() + ", before it joined; repeat the command once it votes");
+        }
+        return configuration.members().get(member).name();
     }
 }

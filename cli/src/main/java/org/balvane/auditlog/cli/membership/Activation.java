@@ -165,9 +165,9 @@ final class Activation {
     private static String describeNodeError(List<ShardStatus> statuses) {
         return statuses.stream()
                 .flatMap(status -> status.nodes().stream())
-                .filter(node -> node.error() != null)
+                .filter(node -> node.error() != null || node.reason().contains("leaving"))
                 .findFirst()
-                .map(node -> ". Member " + node.member() + ": " + node.error())
+                .map(node -> ". Member " + node.member() + ": " + Objects.requireNonNullElse(node.error(), node.reason()))
                 .orElse("");
     }
 }

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.monitoring;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -158,7 +160,10 @@ public final class NodeMetrics {
                 .set((double) state.getHeader().height());
         getGauge("tree_size", "Checkpointed entries in the log")
                 .set((double) state.getHeader().treeSize());
-        for (int member = 0; member < state.getConfigurations().getNewest().getSlotCount(); member++) {
+        for (int member : state.getConfigurations().getNewest().extension().retired()) {
+            Stream.of("member_score", "member_eligible", "member_banned").map(gauges::get).filter(Objects::nonNull).forEach(gauge -> gauge.remove(Integer.toString(member)));
+        }
+        for (int member : state.getConfigurations().getNewest().getVoters()) {
             Standing standing = state.getStanding(member);
             setMemberGauge("member_score", "A member's score, 0 to 100", member, standing.score());
             setMemberGauge("member_eligible", "1 if a member may lead", member, standing.eligible() ? 1 : 0);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.membership;
 
+import org.balvane.auditlog.launcher.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
 
@@ -55,6 +56,8 @@ class MemberChangeIT {
             receiptCount = load.stop();
         }
         assertStatus(staleClient, 3, 1, 3, 4, 5);
+        assertThat(LocalCluster.open(getCluster().path(), LaunchHooks.NONE).getProbe(new NodeId(3, 0)).readMetrics())
+                .contains("member_score{member=\"5\"}").doesNotContain("member_score{member=\"0\"}");
         assertThat(appendEntry(getCluster().getMember(0).getClientFile())).isNotZero();
         assertThat(Auditlog.run(
                                 "cluster",
