@@ -64,6 +64,13 @@ public final class RandomValues {
                 Map.entry(
                         RunId.class,
                         () -> RunId.findEnclosing(random.nextInt(RunId.MAX_LEVEL + 1), random.nextLong(1L << 40))),
+                Map.entry(
+                        RecoveryPoint.class,
+                        () -> new RecoveryPoint(
+                                random.nextInt(100),
+                                create(BlockId.class),
+                                random.nextLong(1L << 40),
+                                createMany(Hash.class, random.nextInt(1, 4)))),
                 Map.entry(Bundle.class, this::createBundle),
                 Map.entry(Block.class, this::createBlock));
     }

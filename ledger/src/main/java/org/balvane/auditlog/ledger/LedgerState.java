@@ -1,6 +1,5 @@
 package org.balvane.auditlog.ledger;
 
-import org.balvane.auditlog.format.Configuration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Block;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.FormatException;
@@ -313,7 +313,14 @@ public final class LedgerState {
     public Standing getStanding(int member) {
         Configuration current = getConfigurations().getNewest();
         if (!current.isVoter(member)) {
-            return new Standing(0, false, false, 0, getLearners().contains(member) || member >= current.getSlotCount() ? "joining" + describeDelay() : "retired");
+            return new Standing(
+                    0,
+                    false,
+                    false,
+                    0,
+                    getLearners().contains(member) || member >= current.getSlotCount()
+                            ? "joining" + describeDelay()
+                            : "retired");
         }
         LedgerSummary summary = header.summary();
         // The members that a REMOTE handover omits from the header still pass the gate.
@@ -325,7 +332,12 @@ public final class LedgerState {
         SignedConfiguration pending = getPendingConfiguration();
         return pending == null || pending.configuration().isVoter(member)
                 ? standing
-                : new Standing(standing.score(), standing.eligible(), standing.banned(), standing.strikes(), standing.reason() + "; leaving" + describeDelay());
+                : new Standing(
+                        standing.score(),
+                        standing.eligible(),
+                        standing.banned(),
+                        standing.strikes(),
+                        standing.reason() + "; leaving" + describeDelay());
     }
 
     /**

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.cli.archive;
 
-import org.balvane.auditlog.cli.ExitCode;
-import org.balvane.auditlog.cli.CommandException;
-import org.balvane.auditlog.format.Configuration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;
@@ -66,7 +66,10 @@ record NodeExpiries(
 
     private static String getMemberName(Configuration configuration, int member) {
         if (member >= configuration.getSlotCount()) {
-            throw new CommandException(ExitCode.UNAVAILABLE, "the node of member " + member + " is in epoch " + configuration.epoch() + ", before it joined; repeat the command once it votes");
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "the node of member " + member + " is in epoch " + configuration.epoch()
+                            + ", before it joined; repeat the command once it votes");
         }
         return configuration.members().get(member).name();
     }

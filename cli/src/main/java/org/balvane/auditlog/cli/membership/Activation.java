@@ -167,7 +167,8 @@ final class Activation {
                 .flatMap(status -> status.nodes().stream())
                 .filter(node -> node.error() != null || node.reason().contains("leaving"))
                 .findFirst()
-                .map(node -> ". Member " + node.member() + ": " + Objects.requireNonNullElse(node.error(), node.reason()))
+                .map(node ->
+                        ". Member " + node.member() + ": " + Objects.requireNonNullElse(node.error(), node.reason()))
                 .orElse("");
     }
 }

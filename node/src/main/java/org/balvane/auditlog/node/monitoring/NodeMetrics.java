@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.monitoring;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -16,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.custody.CustodyService;
@@ -161,7 +161,10 @@ public final class NodeMetrics {
         getGauge("tree_size", "Checkpointed entries in the log")
                 .set((double) state.getHeader().treeSize());
         for (int member : state.getConfigurations().getNewest().extension().retired()) {
-            Stream.of("member_score", "member_eligible", "member_banned").map(gauges::get).filter(Objects::nonNull).forEach(gauge -> gauge.remove(Integer.toString(member)));
+            Stream.of("member_score", "member_eligible", "member_banned")
+                    .map(gauges::get)
+                    .filter(Objects::nonNull)
+                    .forEach(gauge -> gauge.remove(Integer.toString(member)));
         }
         for (int member : state.getConfigurations().getNewest().getVoters()) {
             Standing standing = state.getStanding(member);

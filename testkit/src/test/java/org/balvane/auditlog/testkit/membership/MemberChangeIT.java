@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.membership;
 
-import org.balvane.auditlog.launcher.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
 
@@ -16,6 +15,7 @@ import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.AfterEach;
@@ -56,8 +56,11 @@ class MemberChangeIT {
             receiptCount = load.stop();
         }
         assertStatus(staleClient, 3, 1, 3, 4, 5);
-        assertThat(LocalCluster.open(getCluster().path(), LaunchHooks.NONE).getProbe(new NodeId(3, 0)).readMetrics())
-                .contains("member_score{member=\"5\"}").doesNotContain("member_score{member=\"0\"}");
+        assertThat(LocalCluster.open(getCluster().path(), LaunchHooks.NONE)
+                        .getProbe(new NodeId(3, 0))
+                        .readMetrics())
+                .contains("member_score{member=\"5\"}")
+                .doesNotContain("member_score{member=\"0\"}");
         assertThat(appendEntry(getCluster().getMember(0).getClientFile())).isNotZero();
         assertThat(Auditlog.run(
                                 "cluster",
