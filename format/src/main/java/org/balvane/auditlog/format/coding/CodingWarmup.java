@@ -21,11 +21,15 @@ final class CodingWarmup {
     }
 
     private static void run() {
-        byte[][] matrix = new byte[4][24];
+        complete = runUntilCompiled(VectorKernel.MAX_SINGLE_ROW_COUNT) && runUntilCompiled(4);
+    }
+
+    private static boolean runUntilCompiled(int rowCount) {
+        byte[][] matrix = new byte[rowCount][24];
         Bytes[] inputs = allocateChunks(24, 1);
-        Bytes[] outputs = allocateChunks(4, 1);
-        Bytes[] longOutputs = allocateChunks(4, 100);
-        complete = VectorWarmup.runUntilCompiled(
+        Bytes[] outputs = allocateChunks(rowCount, 1);
+        Bytes[] longOutputs = allocateChunks(rowCount, 100);
+        return VectorWarmup.runUntilCompiled(
                 () -> ScalarKernel.multiply(matrix, inputs, outputs),
                 () -> VectorKernel.multiply(matrix, inputs, outputs),
                 // A product without inputs raises the invocation counter at a fraction of the cost.

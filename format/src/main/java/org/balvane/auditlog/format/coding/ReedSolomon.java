@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReedSolomon {
     public static final int MAX_CHUNK_COUNT = 256;
 
+    private static final int[] INDEXES = IntStream.range(0, MAX_CHUNK_COUNT).toArray();
+
     private ReedSolomon() {}
 
     /** Returns L. Data chunk {@code i} is {@code payload[i*L, (i+1)*L)}, padded with zeros. */
@@ -37,9 +39,9 @@ public final class ReedSolomon {
             copy(payload.slice(wholeLength, payload.length() - wholeLength), chunks[wholeCount]);
         }
         interpolate(
-                IntStream.range(0, dataChunkCount).toArray(),
+                Arrays.copyOf(INDEXES, dataChunkCount),
                 Arrays.copyOfRange(chunks, 0, dataChunkCount),
-                IntStream.range(dataChunkCount, chunkCount).toArray(),
+                Arrays.copyOfRange(INDEXES, dataChunkCount, chunkCount),
                 Arrays.copyOfRange(chunks, dataChunkCount, chunkCount));
         return List.of(chunks);
     }
@@ -90,16 +92,23 @@ public final class ReedSolomon {
         }
 
         Bytes output = Bytes.wrap(buffer);
-        int[] missingIndexes = IntStream.range(0, dataChunkCount)
-                .filter(index -> chunks[index] == null)
-                .toArray();
+        int[] missingIndexes = new int[dataChunkCount];
+        int missingCount = 0;
+        for (int index = 0; index < dataChunkCount; index++) {
+            if (chunks[index] == null) {
+                missingIndexes[missingCount++] = index;
+            }
+        }
+        missingIndexes = Arrays.copyOf(missingIndexes, missingCount);
         for (int source = 0; source < dataChunkCount - missingIndexes.length; source++) {
             if (sources[source].array() != buffer) {
                 copy(sources[source], output.slice(sourceIndexes[source] * chunkLength, chunkLength));
             }
         }
         Bytes[] missing = new Bytes[missingIndexes.length];
-        Arrays.setAll(missing, row -> output.slice(missingIndexes[row] * chunkLength, chunkLength));
+        for (int row = 0; row < missingCount; row++) {
+            missing[row] = output.slice(missingIndexes[row] * chunkLength, chunkLength);
+        }
         interpolate(sourceIndexes, sources, missingIndexes, missing);
         return output.slice(0, payloadLength);
     }

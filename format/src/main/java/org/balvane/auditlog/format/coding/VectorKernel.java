@@ -21,6 +21,9 @@ final class VectorKernel {
     /** The bytes per chunk that all rows process before moving on, so that the inputs stay in the cache. */
     private static final int BLOCK_LENGTH = 1024;
 
+    /** Up to this many rows, as for the parity of a datagram batch, are computed one by one and without gathering. */
+    static final int MAX_SINGLE_ROW_COUNT = 2;
+
     /** Per coefficient, a vector of its products with each low nibble, then one with each high nibble. */
     private static final byte[] TABLES = new byte[256 * STRIPE_LENGTH];
 
@@ -42,6 +45,14 @@ final class VectorKernel {
     /** Has the contract of {@link ScalarKernel#multiply}, for chunks of at least {@link #STRIPE_LENGTH} bytes. */
     static void multiply(byte[][] matrix, Bytes[] inputs, Bytes[] outputs) {
         int length = outputs[0].length();
+        if (outputs.length <= MAX_SINGLE_ROW_COUNT) {
+            for (int row = 0; row < outputs.length; row++) {
+                for (int position = 0; position < length; position += STRIPE_LENGTH) {
+                    multiplyRowStripe(matrix[row], inputs, outputs[row], Math.min(position, length - STRIPE_LENGTH));
+                }
+            }
+            return;
+        }
         int lastRow = outputs.length - 1;
         int blockLength = Math.min(length, BLOCK_LENGTH);
         byte[] block = BLOCK.get();
@@ -82,6 +93,25 @@ final class VectorKernel {
                 }
             }
         }
+    }
+
+    private static void multiplyRowStripe(byte[] coefficients, Bytes[] inputs, Bytes output, int offset) {
+        ByteVector leftSum = ByteVector.zero(SPECIES);
+        ByteVector rightSum = leftSum;
+        for (int column = 0; column < inputs.length; column++) {
+            Bytes input = inputs[column];
+            ByteVector left = ByteVector.fromArray(SPECIES, input.array(), input.offset() + offset);
+            ByteVector right = ByteVector.fromArray(SPECIES, input.array(), input.offset() + offset + LANE_COUNT);
+            int table = (coefficients[column] & 0xff) * STRIPE_LENGTH;
+            ByteVector low = ByteVector.fromArray(SPECIES, TABLES, table);
+            ByteVector high = ByteVector.fromArray(SPECIES, TABLES, table + LANE_COUNT);
+            leftSum = leftSum.lanewise(XOR, left.selectFrom(low))
+                    .lanewise(XOR, left.lanewise(LSHR, 4).selectFrom(high));
+            rightSum = rightSum.lanewise(XOR, right.selectFrom(low))
+                    .lanewise(XOR, right.lanewise(LSHR, 4).selectFrom(high));
+        }
+        leftSum.intoArray(output.array(), output.offset() + offset);
+        rightSum.intoArray(output.array(), output.offset() + offset + LANE_COUNT);
     }
 
     // No helper method takes or returns a vector: one that C2 does not inline would box it on the heap.
