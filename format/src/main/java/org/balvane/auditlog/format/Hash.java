@@ -3,6 +3,7 @@ package org.balvane.auditlog.format;
 import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 digest, held as four big-endian words. */
 public record Hash(long word0, long word1, long word2, long word3) implements Encodable {
@@ -76,6 +77,22 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
     @Override
     public void writeTo(Encoder encoder) {
         encoder.writeHash(this);
+    }
+
+    /** The generated method is a chain of method handles, which is slow until C2 compiles it. Every vote compares hashes. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Hash that
+                && word0 == that.word0
+                && word1 == that.word1
+                && word2 == that.word2
+                && word3 == that.word3;
+    }
+
+    @Override
+    public int hashCode() {
+        return ((Long.hashCode(word0) * 31 + Long.hashCode(word1)) * 31 + Long.hashCode(word2)) * 31
+                + Long.hashCode(word3);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.balvane.auditlog.format;
 
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -125,7 +126,30 @@ public record MemberSet(long low, long high) implements Encodable, Iterable<Inte
 
     @Override
     public Iterator<Integer> iterator() {
-        return Arrays.stream(toArray()).iterator();
+        return new Iterator<>() {
+            private long lowBits = low;
+            private long highBits = high;
+
+            @Override
+            public boolean hasNext() {
+                return (lowBits | highBits) != 0;
+            }
+
+            @Override
+            public Integer next() {
+                int member;
+                if (lowBits != 0) {
+                    member = Long.numberOfTrailingZeros(lowBits);
+                    lowBits &= lowBits - 1;
+                } else if (highBits != 0) {
+                    member = Long.SIZE + Long.numberOfTrailingZeros(highBits);
+                    highBits &= highBits - 1;
+                } else {
+                    throw new NoSuchElementException();
+                }
+                return member;
+            }
+        };
     }
 
     @Override

@@ -270,19 +270,19 @@ public final class NetworkEstimator {
      * far as blocks are late: up to {@code blockDelayMillis}.
      */
     public @Nullable PathSample findSample(long sinceMillis, long nowMillis, long blockDelayMillis) {
+        // A full buffer drops the heartbeats to the same peers each time, so a late round needs fewer reports.
+        boolean isLate = nowMillis - sinceMillis > 2 * (hopMillis + 3 * Context.TICK_MILLIS);
+        long reportCount = peers.filter(member -> paths[member].getMeasuredMillis() >= sinceMillis)
+                .size();
+        int bestCount = Math.min(peers.size(), getQuorum() - 1);
+        if (bestCount == 0 || reportCount * (isLate ? 2L : 1L) < bestCount) {
+            return null;
+        }
         List<PeerPath> best = Arrays.stream(peers.toArray())
                 .mapToObj(member -> paths[member])
                 .sorted(Comparator.comparingDouble(PeerPath::getLossRate))
-                .limit(getQuorum() - 1)
+                .limit(bestCount)
                 .toList();
-        // A full buffer drops the heartbeats to the same peers each time, so a late round needs fewer reports.
-        boolean isLate = nowMillis - sinceMillis > 2 * (hopMillis + 3 * Context.TICK_MILLIS);
-        long reportCount = Arrays.stream(peers.toArray())
-                .filter(member -> paths[member].getMeasuredMillis() >= sinceMillis)
-                .count();
-        if (best.isEmpty() || reportCount * (isLate ? 2L : 1L) < best.size()) {
-            return null;
-        }
         // A full buffer drops most on the paths that are served last, so those count like the quorum's worst path.
         List<PeerPath> counted = IntStream.range(0, peers.size())
                 .mapToObj(rank -> best.get(Math.min(rank, best.size() - 1)))

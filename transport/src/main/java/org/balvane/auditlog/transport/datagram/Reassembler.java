@@ -48,7 +48,9 @@ final class Reassembler {
     }
 
     private @Nullable PartialBatch findPartial(FragmentHeader header) {
-        for (PartialBatch partial : partials) {
+        // The newest is the likeliest.
+        for (int index = partials.size() - 1; index >= 0; index--) {
+            PartialBatch partial = partials.get(index);
             if (partial.first.batchNumber() == header.batchNumber()
                     && partial.first.batchLength() == header.batchLength()
                     && partial.first.dataCount() == header.dataCount()) {
