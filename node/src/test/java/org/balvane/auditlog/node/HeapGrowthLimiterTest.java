@@ -6,12 +6,22 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HeapGrowthLimiterTest {
+    private final HeapGrowthLimiter limiter = new HeapGrowthLimiter();
+
     @Test
     void onlyTheGrowthOfALargeHeapRequestsACollection() {
-        HeapGrowthLimiter limiter = new HeapGrowthLimiter();
+        long capacityBytes = 1024 << 20;
+        limiter.recordUsage(0, capacityBytes);
 
-        assertThat(LongStream.of(50, 380, 400, 500, 900, 996, 900, 996, 200, 380, 410)
-                        .filter(usedMebibytes -> limiter.recordUsage(usedMebibytes << 20)))
-                .containsExactly(400L, 900L, 410L);
+        assertThat(LongStream.of(50, 250, 400, 500, 900, 996, 900, 996, 100, 250, 280)
+                        .filter(usedMebibytes -> limiter.recordUsage(usedMebibytes << 20, capacityBytes)))
+                .containsExactly(400L, 900L, 280L);
+    }
+
+    @Test
+    void eachExpansionOfALargeHeapRequestsOneCollection() {
+        assertThat(LongStream.of(176, 224, 272, 272, 336, 336, 208, 256, 288)
+                        .filter(capacityMebibytes -> limiter.recordUsage(100 << 20, capacityMebibytes << 20)))
+                .containsExactly(272L, 336L, 288L);
     }
 }
