@@ -94,8 +94,9 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
         return new Reputation(windows, members, policy.withHandover(windows.openWindow()));
     }
 
+    /** A learner has no entry in {@code members} yet, and starts with a full budget. */
     boolean hasComplaintBudget(int member) {
-        return members.get(member).complaints().isAvailable(windows.openWindow());
+        return member >= members.size() || members.get(member).complaints().isAvailable(windows.openWindow());
     }
 
     /** A term lasts until a window has closed, so that complaints end at most one term per window. */

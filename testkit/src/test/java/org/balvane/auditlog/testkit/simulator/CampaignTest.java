@@ -18,6 +18,13 @@ class CampaignTest {
                 .isZero();
     }
 
+    @Test
+    void firstSeedsPassWhileMembersChange() {
+        assertThat(new CommandLine(new SimulateCommand())
+                        .execute("--changing-members", "--count", "100", "--threads", "2"))
+                .isZero();
+    }
+
     /** A slow sync that has ended must not keep the timeouts of a stalled shard long. */
     @ParameterizedTest
     @ValueSource(strings = {"820056751", "820057334"})

@@ -38,6 +38,6 @@ public record CeremonyFile(Step step, Bytes content) implements Response {
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeU8(step.ordinal()).write(content);
+        encoder.writeEnum(step).write(content);
     }
 }
