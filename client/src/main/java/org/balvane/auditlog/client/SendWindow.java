@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoint does not make a receipt late: a smaller window would not shorten it (journal/slow-shard-collapses-send-window.md).
  */
 final class SendWindow {
-    private static final long INITIAL_LIMIT_BYTES = 4 << 20;
+    /** Nearly a second of the busiest member at the peak. A sudden overload fills it, and sent entries cannot be refused. */
+    private static final long INITIAL_LIMIT_BYTES = 2 << 20;
 
     /** About what one of 45 members saves in a second on the narrowest links. */
     static final long MIN_LIMIT_BYTES = 16 << 10;
