@@ -150,9 +150,9 @@ public final class ProgressTracker {
         return candidates;
     }
 
-    /** Returns the peers that were in {@code state} at the last {@link #update}. */
+    /** Returns the peers that were in {@code state} at the last {@link #update}, and have not retired since. */
     public MemberSet getPeers(PeerState state) {
-        return peersByState.getOrDefault(state, MemberSet.EMPTY);
+        return peersByState.getOrDefault(state, MemberSet.EMPTY).intersect(otherVoters.get());
     }
 
     /** Returns the state of a reachable node at {@code height}. */
