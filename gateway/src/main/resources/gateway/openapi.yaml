@@ -151,6 +151,7 @@ paths:
         - {name: member, in: query, description: Limits the scope to these members' names or numbers., schema: {type: array, items: {type: string}}}
         - {name: exclude_source, in: query, description: "Sources whose gaps and unkeyed records the verdict does not cover; * for all.", schema: {type: array, items: {type: string}}}
         - {name: complete, in: query, description: "If false, an unverified index is asked, and the answer is never complete.", schema: {type: boolean, default: true}}
+        - {name: scan, in: query, description: "If true, every entry is read, and its text is searched too.", schema: {type: boolean, default: false}}
         - {name: Lookup-Cursor, in: header, description: The cursor of the previous page., schema: {type: string}}
         - $ref: "#/components/parameters/Limit"
       responses:

@@ -72,9 +72,9 @@ final class VectorsTest {
         "v2/upgraded, 23",
         "v3/new, 27",
         "v3/upgraded, 27",
-        "v4/new, 33",
-        "v4/upgraded, 33",
-        "v4/previous, 33"
+        "v4/new, 35",
+        "v4/upgraded, 35",
+        "v4/previous, 35"
     })
     void acceptsLogsOfLaterLedgerVersions(String set, int leafCount) throws IOException {
         assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())
@@ -108,7 +108,7 @@ final class VectorsTest {
     @CsvSource({
         "custody-of-a-bare-quorum, too few holders",
         "custody-with-expiry-signatures, invalid signature",
-        "expiry-below-quorum, quorum",
+        "expiry-below-quorum, 2 signers; expected 3",
         "repeated-expiry, has expired already",
         "claim-by-another-member, invalid signature of a custody claim",
         "certificate-revocation-before-upgrade, precedes ledger version 4",

@@ -17,7 +17,7 @@ public record CodeParameters(int memberCount, int dataCount) implements Encodabl
     /** A stripe is {@code dataCount} cells of content, and gives one cell to each fragment. Only the last one is shorter. */
     public static final int CELL_BYTES = 16 * 1024;
 
-    /** Lets a small cluster grow to about 25 members. */
+    /** Lets a small cluster grow to about 30 members. */
     private static final int MIN_FRAGMENT_COUNT = 16;
 
     public CodeParameters {
