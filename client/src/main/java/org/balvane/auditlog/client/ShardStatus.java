@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param endedTerms recent terms, oldest first
  * @param codedSize the entries under a custody certificate: the most that more than {@code f} nodes report
  * @param expiredSize the first of those, which the retention policy has deleted
- * @param fragmentHolders the members whose recovered nodes report that they lack no fragment of the coded history
+ * @param fragmentHolders the members whose recovered nodes report that they lack no fragment of the coded history, unless more than
+ *     {@code f} nodes report a failed challenge
  * @param slowMembers the running members that delay appends while they lead, or while the quorum needs them
  */
 public record ShardStatus(

@@ -204,12 +204,20 @@ final class StatusQuery {
                 findConfirmedSize(CustodyStatus::codedSize),
                 findConfirmedSize(CustodyStatus::expiredSize),
                 custodies.entrySet().stream()
-                        .filter(custody -> custody.getValue().missingFragmentCount() == 0)
+                        .filter(custody -> custody.getValue().missingFragmentCount() == 0
+                                && !hasFailedChallenges(custody.getKey()))
                         .map(Map.Entry::getKey)
                         .toList(),
                 SlowMember.findAll(voteDelayReports, configuration).stream()
                         .filter(slow -> answers.containsKey(slow.member()))
                         .toList()));
+    }
+
+    private boolean hasFailedChallenges(int member) {
+        return custodies.values().stream()
+                        .filter(custody -> custody.failedMembers().contains(member))
+                        .count()
+                > configuration.getFaultLimit();
     }
 
     private long findConfirmedSize(Function<CustodyStatus, Long> getSize) {

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
@@ -17,7 +20,9 @@ import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.format.index.RunId;
 import org.balvane.auditlog.transport.api.IndexRequest;
 import org.balvane.auditlog.transport.api.IndexResponse;
+import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
 
 /**
  * The lookup index of the client's own node, which alone learns the keys. Its runs count once f+1 nodes, at least one honest, have
@@ -26,8 +31,15 @@ import org.balvane.auditlog.transport.api.Request;
 final class VerifiedIndex implements AutoCloseable {
     private static final long TIMEOUT_MILLIS = NodeConnection.CALL_TIMEOUT_MILLIS;
 
+    /** A node that is building its index has runs that the others have merged, and those are never confirmed. */
+    private static final long PARTIAL_TIMEOUT_MILLIS = 2_000;
+
     /** Bounds the memory of one {@link #findPostings}. */
     private static final int MAX_POSTING_COUNT = 1 << 20;
+
+    /** A retryable refusal makes an {@link AgreementQuery} ask that node again soon, and another too. */
+    private static final Response.Refusal OTHER_RUNS =
+            new Response.Refusal(RefusalReason.UNAVAILABLE, "it has other runs");
 
     private final ShardContext shard;
     private final CompletableFuture<NodeConnection> opening;
@@ -37,7 +49,7 @@ final class VerifiedIndex implements AutoCloseable {
         opening = shard.connect(shard.getSelector().getHome());
     }
 
-    /** Returns the node's first runs that overlap the indexes from {@code firstIndex} to before {@code endIndex}: disjoint, and in order. */
+    /** Returns the confirmed ones of the node's first runs that overlap the indexes from {@code firstIndex} to before {@code endIndex}: disjoint, and in order. */
     List<RunHeader> listRuns(long firstIndex, long endIndex)
             throws IOException, VerificationException, InterruptedException {
         List<RunHeader> runs = call(new IndexRequest.ListRuns(firstIndex, endIndex), IndexResponse.Runs.class)
@@ -52,10 +64,7 @@ final class VerifiedIndex implements AutoCloseable {
                         id + " is out of order, or outside the indexes from " + firstIndex + " to " + endIndex);
             }
         }
-        if (!runs.isEmpty()) {
-            confirmRuns(runs);
-        }
-        return runs;
+        return runs.isEmpty() ? runs : selectConfirmed(runs);
     }
 
     /**
@@ -105,28 +114,59 @@ final class VerifiedIndex implements AutoCloseable {
         shard.handle(opening, NodeConnection::close, _ -> {});
     }
 
-    private void confirmRuns(List<RunHeader> runs) throws IOException, VerificationException, InterruptedException {
+    /** Returns the runs that f+1 nodes have too, and throws if there is none. */
+    private List<RunHeader> selectConfirmed(List<RunHeader> runs)
+            throws IOException, VerificationException, InterruptedException {
+        List<Hash> hashes = runs.stream().map(RunHeader::computeHash).toList();
         Request request = new Request.QueryIndex(
-                new IndexRequest.GetDigest(runs.stream().map(RunHeader::id).toList()));
-        CompletableFuture<Hash> agreement = AgreementQuery.start(
+                new IndexRequest.GetHashes(runs.stream().map(RunHeader::id).toList()));
+        Map<Integer, List<Hash>> answers = new ConcurrentHashMap<>();
+        CompletableFuture<Boolean> agreement = AgreementQuery.start(
                 shard,
                 new AgreementQuery.Question<>(
                         "the lookup index",
                         connection -> connection
-                                .call(request, IndexResponse.Digest.class)
-                                .thenApply(IndexResponse.Digest::hash)),
+                                .call(request, IndexResponse.Hashes.class)
+                                .thenCompose(answer -> {
+                                    answers.put(connection.getMember(), answer.headerHashes());
+                                    return answer.headerHashes().equals(hashes)
+                                            ? CompletableFuture.completedFuture(true)
+                                            : CompletableFuture.failedFuture(
+                                                    new RefusedException(connection.getMember(), OTHER_RUNS));
+                                })),
                 _ -> {},
                 () -> false);
+        List<RunHeader> confirmed = List.of();
         try {
-            Hash digest = RunHeader.computeDigest(
-                    runs.stream().map(RunHeader::computeHash).toList());
-            if (!Futures.await(agreement, Math.min(TIMEOUT_MILLIS, shard.getTimeoutMillis()))
-                    .equals(digest)) {
-                throw new VerificationException("other nodes contradict its lookup index");
+            for (long waitedMillis = 0;
+                    confirmed.isEmpty() && waitedMillis < TIMEOUT_MILLIS;
+                    waitedMillis += PARTIAL_TIMEOUT_MILLIS) {
+                Futures.await(
+                        agreement
+                                .handle((_, _) -> true)
+                                .completeOnTimeout(false, PARTIAL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS),
+                        Long.MAX_VALUE);
+                confirmed = IntStream.range(0, runs.size())
+                        .filter(position ->
+                                countMatches(answers, position, hashes.get(position)) > shard.getFaultLimit())
+                        .mapToObj(runs::get)
+                        .toList();
             }
         } finally {
             agreement.cancel(false);
         }
+        if (confirmed.isEmpty()) {
+            throw new UnavailableException("fewer than " + (shard.getFaultLimit() + 1) + " nodes confirm it");
+        }
+        return confirmed;
+    }
+
+    private long countMatches(Map<Integer, List<Hash>> answers, int position, Hash expected) {
+        return answers.entrySet().stream()
+                .filter(answer -> shard.getVoters().contains(answer.getKey())
+                        && position < answer.getValue().size()
+                        && answer.getValue().get(position).equals(expected))
+                .count();
     }
 
     private <T extends IndexResponse> T call(IndexRequest request, Class<T> responseType)

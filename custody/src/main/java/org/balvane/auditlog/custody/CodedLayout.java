@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** The paths below a data directory's {@code coded}; docs/storage.md describes them. */
@@ -59,8 +59,8 @@ record CodedLayout(Path directory) {
         return -1;
     }
 
-    private static SortedSet<Path> listSorted(Path parent, String glob) throws IOException {
-        SortedSet<Path> paths = new TreeSet<>();
+    private static NavigableSet<Path> listSorted(Path parent, String glob) throws IOException {
+        NavigableSet<Path> paths = new TreeSet<>();
         try (DirectoryStream<Path> stream = Files.newDirectoryStream(parent, glob)) {
             stream.forEach(paths::add);
         } catch (NoSuchFileException _) {

@@ -11,9 +11,12 @@ import org.balvane.auditlog.format.TaggedCodec;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.RangeSeries;
+import org.balvane.auditlog.format.index.PostingProof;
+import org.balvane.auditlog.format.index.RunHeader;
+import org.balvane.auditlog.format.index.RunId;
 import org.balvane.auditlog.format.merkle.RangeProof;
 
-/** The messages with which nodes certify and rebuild coded ranges. A response repeats its request's id. */
+/** The messages with which nodes certify and rebuild coded ranges, and copy runs of the lookup index. A response repeats its request's id. */
 sealed interface CustodyMessage extends Encodable {
     int MAX_STATEMENT_COUNT = 1024;
 
@@ -31,6 +34,11 @@ sealed interface CustodyMessage extends Encodable {
                     3,
                     GetStatements.class,
                     decoder -> new GetStatements(decoder.readI64(), decoder.readU64(), decoder.readU64()))
+            .register(5, GetRunHeader.class, decoder -> new GetRunHeader(decoder.readI64(), decoder.readU64()))
+            .register(
+                    6,
+                    GetRunPages.class,
+                    decoder -> new GetRunPages(decoder.readI64(), RunId.readFrom(decoder), decoder.readU64()))
             .register(
                     4,
                     Response.class,
@@ -74,6 +82,22 @@ sealed interface CustodyMessage extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeI64(id).writeI64(firstNumber).writeI64(rangeCount);
+        }
+    }
+
+    /** Asks for the {@link RunHeader} of the largest run of the lookup index that holds {@code index}. */
+    record GetRunHeader(long id, long index) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeI64(index);
+        }
+    }
+
+    /** Asks for a {@link PostingProof} of the pages from {@code firstPage} on. */
+    record GetRunPages(long id, RunId run, long firstPage) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).write(run).writeI64(firstPage);
         }
     }
 

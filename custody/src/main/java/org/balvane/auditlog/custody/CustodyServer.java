@@ -7,10 +7,13 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.index.PostingProof;
+import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.Pacer;
 
@@ -24,13 +27,15 @@ final class CustodyServer {
     private static final int MAX_REQUESTS_PER_PEER = 8;
 
     private final RangeStore store;
+    private final LookupIndex index;
     private final CustodyHost host;
     private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
 
     /** In the order in which the peers are served. No queue is empty. */
     private final LinkedHashMap<Integer, Deque<CustodyMessage.Request>> requestsByPeer = new LinkedHashMap<>();
 
-    CustodyServer(RangeStore store, CustodyHost host) {
+    CustodyServer(RangeStore store, LookupIndex index, CustodyHost host) {
+        this.index = index;
         this.store = store;
         this.host = host;
     }
@@ -80,6 +85,15 @@ final class CustodyServer {
             }
             case CustodyMessage.GetHeaders get ->
                 store.queryFile(readHeldStatement(get.rangeNumber()), RangeFile::readEncodedHeaders);
+            case CustodyMessage.GetRunHeader get ->
+                index.listRuns(get.index(), get.index() + 1, 1).stream()
+                        .map(RunHeader::encode)
+                        .findFirst()
+                        .orElse(Bytes.EMPTY);
+            case CustodyMessage.GetRunPages get ->
+                index.provePages(get.run(), get.firstPage())
+                        .map(PostingProof::encode)
+                        .orElse(Bytes.EMPTY);
             case CustodyMessage.GetStatements get -> readStatements(get.firstNumber(), get.rangeCount());
         };
     }

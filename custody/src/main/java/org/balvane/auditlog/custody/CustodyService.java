@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeDescriptor;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Codes a node's old history, deletes its full copy, and serves and repairs its fragments. It works beside the replica, never in it,
- * and has no thread until the shard has a policy.
+ * and until the shard has a policy it only serves the lookup index.
  */
 public final class CustodyService implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -34,6 +36,7 @@ public final class CustodyService implements AutoCloseable {
 
     private final Custodian custodian;
     private final RangeScrubber scrubber;
+    private final Challenger challenger;
     private final Semaphore events = new Semaphore(0);
     private final BackgroundLoops loops = new BackgroundLoops();
 
@@ -45,10 +48,11 @@ public final class CustodyService implements AutoCloseable {
 
     private String lastProblem = "";
 
-    /** Attaches the coded ranges to {@code log}. Close the service before it. */
+    /** Attaches the coded ranges to {@code log}, and starts {@code index}. Close the service before the log. */
     public CustodyService(
             LogStore log,
             RangeStore store,
+            LookupIndex index,
             CustodyHost host,
             boolean keepsFullCopies,
             long scrubBytesPerSecond,
@@ -56,12 +60,15 @@ public final class CustodyService implements AutoCloseable {
         this.store = store;
         state = checkpointed;
         gatherer = new PeerGatherer(host);
-        server = new CustodyServer(store, host);
+        server = new CustodyServer(store, index, host);
+        challenger = new Challenger(store, gatherer, host);
 
         PeerSource peers = new PeerSource(store, gatherer);
         custodian = new Custodian(log, store, peers, host, keepsFullCopies);
         scrubber = new RangeScrubber(store, scrubBytesPerSecond);
         log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
+        loops.start("custody-server", server::serveNextRequest);
+        index.start(new PeerRuns(gatherer, () -> state));
         startIfNeeded();
     }
 
@@ -108,6 +115,11 @@ public final class CustodyService implements AutoCloseable {
                 + store.getSuspects().size();
     }
 
+    /** Returns the voters that did not supply the cell that this node last asked them for. */
+    public MemberSet getFailedMembers() {
+        return challenger.getFailedMembers();
+    }
+
     /** Returns by how much log time the newest held range is older than the two full-copy periods that it may be, or 0. */
     public long getDelayMillis() {
         LedgerState current = state;
@@ -130,7 +142,10 @@ public final class CustodyService implements AutoCloseable {
                         || state.getRanges().coded().getCount() > 0)) {
             isStarted = true;
             loops.start("custody", this::runCustodian);
-            loops.start("custody-server", server::serveNextRequest);
+            loops.start("custody-challenger", () -> {
+                Thread.sleep(Challenger.INTERVAL);
+                challenger.challengeNextMember(state);
+            });
             loops.start("custody-scrubber", scrubber::scrubNextRange);
         }
         if (isStarted && firstSeenMillis == 0) {

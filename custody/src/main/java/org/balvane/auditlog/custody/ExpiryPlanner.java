@@ -15,9 +15,12 @@ record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
     /** An entry is saved before the log time of this many windows later. */
     private static final int UPPER_BOUND_WINDOW_COUNT = 2;
 
+    /** Twice the number of blocks after which a node stores a checkpoint at the latest. */
+    private static final int MAX_CHECKPOINT_DISTANCE = 128;
+
     /**
      * Returns the last range to expire next, or null. The node holds every coded range of {@code state}. A batch is a power of two, and
-     * at most half of what is due, so that members whose log times and stored checkpoints differ propose the same.
+     * at most half of what is due, so that members whose log times differ propose the same.
      */
     @Nullable
     RangeDescriptor findLastExpirable(LedgerState state) throws IOException {
@@ -42,20 +45,23 @@ record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
         long cutoffWindow = now.window() - retentionMillis / LedgerState.WINDOW_MILLIS;
         for (long number : List.of(expiredCount + count - 1, expiredCount)) {
             RangeDescriptor range = catalog.read(number).range();
-            if (isPast(range, cutoffMillis, cutoffWindow)) {
+            if (isPast(range, cutoffMillis, cutoffWindow, state.getHeader().height())) {
                 return range;
             }
         }
         return null;
     }
 
-    /** An audit starts at the first checkpoint after {@code range}, so the entries up to that one must be past their retention too. */
-    private boolean isPast(RangeDescriptor range, long cutoffMillis, long cutoffWindow) {
-        if (range.timeMillis() >= cutoffMillis) {
+    /** An audit starts at the first stored checkpoint after {@code range}, so the entries up to any member's must be past their retention too. */
+    private boolean isPast(RangeDescriptor range, long cutoffMillis, long cutoffWindow, long newestHeight)
+            throws IOException {
+        long nextEndHeight = catalog.read(range.number() + 1).range().lastHeight();
+        long startHeight = Math.min(nextEndHeight, range.lastHeight() + LogHistory.TARGET_RANGE_BLOCK_COUNT)
+                + MAX_CHECKPOINT_DISTANCE;
+        if (range.timeMillis() >= cutoffMillis || startHeight >= newestHeight) {
             return false;
         }
-        LedgerSummary start =
-                history.readCheckpoint(range.lastHeight() + 1).header().summary();
+        LedgerSummary start = history.readParentHeader(startHeight + 1).summary();
         if (start.timeMillis() >= cutoffMillis) {
             return false;
         }

@@ -44,7 +44,7 @@ final class PeerGatherer {
 
     interface Receiver {
         /** Takes an answer, and returns false if it adds nothing. Throws if it is invalid. */
-        boolean accept(Bytes body) throws VerificationException;
+        boolean accept(int peer, Bytes body) throws VerificationException;
     }
 
     private record Call(Set<Integer> awaitedPeers, BlockingQueue<Map.Entry<Integer, Bytes>> answers) {}
@@ -57,11 +57,21 @@ final class PeerGatherer {
     boolean gather(
             LongFunction<CustodyMessage.Request> createRequest, int answerCount, Duration timeout, Receiver receiver)
             throws InterruptedException {
+        return gatherFrom(host.getConnectedPeers(), createRequest, answerCount, timeout, receiver);
+    }
+
+    boolean gatherFrom(
+            MemberSet peers,
+            LongFunction<CustodyMessage.Request> createRequest,
+            int answerCount,
+            Duration timeout,
+            Receiver receiver)
+            throws InterruptedException {
         long id = ThreadLocalRandom.current().nextLong();
         Call call = new Call(ConcurrentHashMap.newKeySet(), new LinkedBlockingQueue<>());
         callsById.put(id, call);
         try {
-            return new Round(call, CustodyMessage.CODEC.encode(createRequest.apply(id)), receiver)
+            return new Round(peers, call, CustodyMessage.CODEC.encode(createRequest.apply(id)), receiver)
                     .run(answerCount, timeout);
         } finally {
             callsById.remove(id);
@@ -88,12 +98,12 @@ final class PeerGatherer {
         /** The request times of the peers whose answers have not been processed. */
         private final Map<Integer, Long> requestNanosByPeer = new HashMap<>();
 
-        Round(Call call, Bytes request, Receiver receiver) throws InterruptedException {
+        Round(MemberSet peers, Call call, Bytes request, Receiver receiver) {
             this.call = call;
             this.request = request;
             this.receiver = receiver;
             List<Map.Entry<Integer, Long>> latencies = new ArrayList<>();
-            host.getConnectedPeers().forEach(peer -> latencies.add(Map.entry(peer, latencyNanos.get(peer))));
+            peers.forEach(peer -> latencies.add(Map.entry(peer, latencyNanos.get(peer))));
             Collections.shuffle(latencies);
             latencies.sort(Map.Entry.comparingByValue());
             latencies.forEach(latency -> unaskedPeers.add(latency.getKey()));
@@ -143,7 +153,7 @@ final class PeerGatherer {
                 return false;
             }
             try {
-                boolean isNew = receiver.accept(body);
+                boolean isNew = receiver.accept(peer, body);
                 latencyNanos.set(peer, elapsedNanos);
                 return isNew;
             } catch (VerificationException | FormatException e) {

@@ -45,7 +45,7 @@ final class PeerSource implements ContentReader.Source {
                     id -> new CustodyMessage.GetCells(id, number, run.firstStripe(), run.stripeCount()),
                     decoder.countMissingFragments(),
                     TIMEOUT,
-                    body -> decoder.addCells(Decoder.decode(body, Cells::readFrom)));
+                    (_, body) -> decoder.addCells(Decoder.decode(body, Cells::readFrom)));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while fetching " + custody.range());
@@ -54,7 +54,7 @@ final class PeerSource implements ContentReader.Source {
 
     RangeHeaders fetchHeaders(RangeDescriptor range, LedgerState state) throws InterruptedException {
         List<RangeHeaders> result = new ArrayList<>();
-        peers.gather(id -> new CustodyMessage.GetHeaders(id, range.number()), 1, HEADERS_TIMEOUT, body -> {
+        peers.gather(id -> new CustodyMessage.GetHeaders(id, range.number()), 1, HEADERS_TIMEOUT, (_, body) -> {
             RangeHeaders headers = Decoder.decode(body, RangeHeaders::readFrom);
             headers.verify(
                     range, state.getConfigurations(), state.getHeader().origin().shard());
@@ -66,15 +66,16 @@ final class PeerSource implements ContentReader.Source {
     /** Returns at least one statement of {@code series}, from {@code firstNumber} on. */
     List<Custody> fetchStatements(long firstNumber, RangeSeries series) throws InterruptedException {
         List<List<Custody>> result = new ArrayList<>();
-        peers.gather(id -> new CustodyMessage.GetStatements(id, firstNumber, series.getCount()), 1, TIMEOUT, body -> {
-            CustodyMessage.Statements batch = Decoder.decode(body, CustodyMessage.Statements::readFrom);
-            batch.verify(firstNumber, series);
-            return result.add(batch.statements());
-        });
+        peers.gather(
+                id -> new CustodyMessage.GetStatements(id, firstNumber, series.getCount()), 1, TIMEOUT, (_, body) -> {
+                    CustodyMessage.Statements batch = Decoder.decode(body, CustodyMessage.Statements::readFrom);
+                    batch.verify(firstNumber, series);
+                    return result.add(batch.statements());
+                });
         return getResult(result, "the statement of range " + firstNumber);
     }
 
-    private static <T> T getResult(List<T> result, String subject) {
+    static <T> T getResult(List<T> result, String subject) {
         if (result.isEmpty()) {
             throw new HistoryUnavailableException(
                     HistoryUnavailableException.Reason.GAP, "no peer supplied " + subject);

@@ -9,8 +9,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.balvane.auditlog.format.Block;
@@ -102,7 +102,7 @@ public final class SegmentRebuilder {
 
     /** Members delete expired ranges at different times, so this is the lowest that enough of them still have. */
     private long findFirstNumber() throws IOException {
-        SortedSet<Long> numbers = new TreeSet<>();
+        NavigableSet<Long> numbers = new TreeSet<>();
         for (CodedDirectory directory : directories) {
             numbers.add(directory.findFirstNumber());
         }

@@ -43,7 +43,7 @@ class RangeExpiryTest {
         chain = shard.chain;
         shard.startNodes();
         shard.setPolicy(100_000);
-        shard.appendBlocks(150);
+        shard.appendBlocks(330);
         shard.certifyAll();
     }
 
@@ -87,7 +87,7 @@ class RangeExpiryTest {
 
     @Test
     void aHoldKeepsItsEntriesUntilItIsReleased() throws Exception {
-        BlockHeader held = chain.getBlock(110).header();
+        BlockHeader held = chain.getBlock(220).header();
         setSettings(
                 Map.of("retention_millis", 1000L, "hold_case", held.summary().timeMillis()));
         shard.certifyAll();
@@ -96,6 +96,7 @@ class RangeExpiryTest {
         assertKeptHistoryReadsBack(0);
 
         setSettings(Map.of("retention_millis", 1000L));
+        shard.appendBlocks(60);
         shard.certifyAll();
 
         assertThat(getExpired().lastHeight()).isGreaterThan(held.height());

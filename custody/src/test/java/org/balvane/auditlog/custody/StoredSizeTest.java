@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Handover;
@@ -78,15 +77,9 @@ class StoredSizeTest {
 
     /** Counts the postings and their tree. A merged run's header is negligible. */
     private static double measureIndexBytesPerEntry(TestNode node) throws Exception {
-        try (LookupIndex index = new LookupIndex(node.directory, node.log.getHistory(), () -> 0, System::nanoTime)) {
-            index.start();
-            while (index.listRuns(0, 1, 1).isEmpty()) {
-                Thread.sleep(10);
-            }
-            RunHeader run = index.listRuns(0, 1, 1).getFirst();
-            return (run.postingCount() * Postings.POSTING_BYTES + 2.0 * run.getPageCount() * Hash.LENGTH)
-                    / run.id().getEntryCount();
-        }
+        RunHeader run = node.awaitFirstRun();
+        return (run.postingCount() * Postings.POSTING_BYTES + 2.0 * run.getPageCount() * Hash.LENGTH)
+                / run.id().getEntryCount();
     }
 
     private static List<Entry> createEntries(TestChain chain, int entryCount, int entryBytes) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Handover;
@@ -16,6 +17,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
@@ -29,6 +31,8 @@ final class TestNode implements CustodyHost, Closeable {
     final LogStore log;
     final RangeStore store;
     final RangeCoder coder;
+    final LookupIndex index;
+    final Challenger challenger;
     final List<String> damageReports = new ArrayList<>();
 
     /** Changes the body of each response; null withholds it. */
@@ -59,12 +63,28 @@ final class TestNode implements CustodyHost, Closeable {
                 damageReports.add(description);
             }
         });
-        server = new CustodyServer(store, this);
+        index = new LookupIndex(directory, log.getHistory(), () -> 0, System::nanoTime);
+        server = new CustodyServer(store, index, this);
+        challenger = new Challenger(store, gatherer, this);
 
         PeerSource peers = new PeerSource(store, gatherer);
         coder = new RangeCoder(log.getHistory(), store, peers);
         custodian = new Custodian(log, store, peers, this, keepsFullCopies);
         log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
+    }
+
+    PeerRuns createPeerRuns() {
+        return new PeerRuns(gatherer, shard.chain::getState);
+    }
+
+    /** Runs the lookup index until it has a run of the first entry. */
+    RunHeader awaitFirstRun() throws InterruptedException {
+        index.start(createPeerRuns());
+        for (int attempt = 0; attempt < 6000 && index.listRuns(0, 1, 1).isEmpty(); attempt++) {
+            Thread.sleep(10);
+        }
+        index.close();
+        return index.listRuns(0, 1, 1).getFirst();
     }
 
     boolean runStep() throws Exception {
@@ -141,10 +161,11 @@ final class TestNode implements CustodyHost, Closeable {
 
     @Override
     public void close() throws IOException {
+        index.close();
         log.close();
     }
 
-    private void serve(int peer, CustodyMessage.Request request) {
+    private synchronized void serve(int peer, CustodyMessage.Request request) {
         server.addRequest(peer, request);
         try {
             server.serveNextRequest();

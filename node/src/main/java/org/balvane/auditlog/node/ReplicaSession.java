@@ -28,6 +28,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.format.curve.PrecomputingVerifier;
+import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.history.DiskReplicaStore;
 import org.balvane.auditlog.node.history.HistoryNetwork;
@@ -46,6 +47,7 @@ import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.mesh.SendConditions;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -120,7 +122,7 @@ final class ReplicaSession implements AutoCloseable {
                         stored.intact(),
                         health,
                         this::getHistoryStatus,
-                        this::countMissingFragments,
+                        this::getCustodyStatus,
                         host::runGuarded),
                 store.getHistory(),
                 lookupIndex,
@@ -137,6 +139,7 @@ final class ReplicaSession implements AutoCloseable {
         custody = new CustodyService(
                 store,
                 ranges,
+                lookupIndex,
                 new MeshCustodyHost(
                         HistoryNetwork.create(
                                 dispatcher.getMesh(),
@@ -200,7 +203,7 @@ final class ReplicaSession implements AutoCloseable {
                                         lookupIndex,
                                         markerRenewer,
                                         restartOrder);
-                                lookupIndex.start();
+
                                 dispatcher.setSession(session);
                                 host.runGuarded(() -> {
                                     session.trustChangingMembers(session.replica.getCheckpointedState());
@@ -246,8 +249,13 @@ final class ReplicaSession implements AutoCloseable {
         return custody;
     }
 
-    private long countMissingFragments() {
-        return custody.countMissingFragments();
+    private CustodyStatus getCustodyStatus() {
+        CertifiedRanges ranges = replica.getCheckpointedState().getRanges();
+        return new CustodyStatus(
+                ranges.coded().endIndex(),
+                ranges.expired().endIndex(),
+                custody.countMissingFragments(),
+                custody.getFailedMembers());
     }
 
     private Response.HistoryStatus getHistoryStatus() {

@@ -2,6 +2,7 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -38,7 +39,11 @@ public final class HistoryMaintenance {
     /** A copy into the data directory has stopped if its file was last written longer ago. */
     private static final Duration COPY_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Over an hour of a shard's peak rate. */
+    private static final long MAX_RESERVE_BYTES = 64L << 30;
+
     private final SegmentCatalog catalog;
+    private final long segmentBytes;
     private final StoreListener listener;
     private final Runnable requestSeal;
 
@@ -78,7 +83,8 @@ public final class HistoryMaintenance {
         void acquire(int byteCount) throws InterruptedException;
     }
 
-    HistoryMaintenance(SegmentCatalog catalog, StoreListener listener, Runnable requestSeal) {
+    HistoryMaintenance(SegmentCatalog catalog, long segmentBytes, StoreListener listener, Runnable requestSeal) {
+        this.segmentBytes = segmentBytes;
         this.catalog = catalog;
         this.listener = listener;
         this.requestSeal = requestSeal;
@@ -133,6 +139,17 @@ public final class HistoryMaintenance {
     /** Returns whether a retained or damaged file may hold a block of {@code range}. */
     public boolean hasPartialCopy(MissingRange range) throws IOException {
         return salvageFiles.hasBlockBetween(range.firstHeight(), range.lastHeight());
+    }
+
+    /**
+     * Returns whether old history may take more of the disk, after {@code fetchedCount} segments. New blocks keep a quarter of it, or as
+     * much as those segments took, so that a short log is still fetched on a disk that is full of other files.
+     */
+    public boolean hasSpaceForBackfill(long fetchedCount) throws IOException {
+        FileStore disk = Files.getFileStore(catalog.getLayout().directory());
+        long reserveBytes =
+                Math.min(Math.min(disk.getTotalSpace() / 4, MAX_RESERVE_BYTES), fetchedCount * segmentBytes);
+        return disk.getUsableSpace() > reserveBytes + Math.min(segmentBytes, reserveBytes);
     }
 
     /** Returns whether a gap may have appeared since the last call. */

@@ -102,7 +102,7 @@ public final class LogStore implements Closeable {
             throw e;
         }
         voteWriter = new VoteWriter(voteFile, result.slot(), logWriter::getSyncedPosition, health);
-        maintenance = new HistoryMaintenance(catalog, listener, this::requestSeal);
+        maintenance = new HistoryMaintenance(catalog, segmentBytes, listener, this::requestSeal);
         history = new LogHistory(
                 new LocalSegments(catalog, logWriter, maintenance), recentBlocks, maintenance::getCodedHistory);
     }

@@ -103,4 +103,24 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
     public String toString() {
         return "heights " + firstHeight + " to " + lastHeight + " (leaves [" + firstIndex + ", " + endIndex + "))";
     }
+
+    /** Returns the fewest of {@code ranges} that together hold this one, in order: itself if it is one, and none if they leave a gap. */
+    public List<SegmentRange> findCover(Collection<SegmentRange> ranges) {
+        if (ranges.contains(this)) {
+            return List.of(this);
+        }
+        List<SegmentRange> cover = new ArrayList<>();
+        for (long height = firstHeight; height <= lastHeight; height = cover.getLast().lastHeight + 1) {
+            long nextHeight = height;
+            SegmentRange longest = ranges.stream()
+                    .filter(range -> range.firstHeight <= nextHeight && nextHeight <= range.lastHeight)
+                    .max(Comparator.comparingLong(SegmentRange::lastHeight))
+                    .orElse(null);
+            if (longest == null) {
+                return List.of();
+            }
+            cover.add(longest);
+        }
+        return cover;
+    }
 }

@@ -111,6 +111,11 @@ public final class ArchiveCommand implements Callable<Integer> {
                     && (ownExpiry == null || !ownExpiry.covers(range))
                     && !lastArchived.contains(range)) {
                 SegmentRange part = transfer.getListing().findUnexpiredPart(range, ownExpiry);
+                if (transfer.isCoveredByOthers(part)) {
+                    transfer.checkHeader(directory.readLastHeader(range));
+                    expected = expected.extendTo(List.of(range));
+                    continue;
+                }
                 transfer.copySegment(part, user -> {
                     VerifiedSegment content = Audit.verifySegment(archive.getGenesis(), shard, file);
                     if (part.equals(range)) {

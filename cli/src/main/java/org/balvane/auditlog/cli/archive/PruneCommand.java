@@ -2,12 +2,15 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
@@ -77,25 +80,33 @@ public final class PruneCommand implements Callable<Integer> {
                 break;
             }
             SegmentRange part = listing.findUnexpiredPart(range, expiry);
-            if (listing.findSegment(part) == null) {
+            List<SegmentRange> cover =
+                    listing.findSegment(part) == null ? part.findCover(listing.listSegments()) : List.of(part);
+            if (cover.isEmpty()) {
                 throw new VerificationException("shard " + shard + ": " + archive + " lacks " + part
                         + ", so that segment and later ones were kept; run 'auditlog archive' first");
             }
-            archive.useStoredCopy(shard, part, file.path(), (copy, content) -> {
-                if (!content.end().equals(end)) {
+            Set<Hash> digests = new HashSet<>();
+            for (SegmentRange earlier : cover.subList(0, cover.size() - 1)) {
+                archive.useStoredCopy(shard, earlier, null, (_, content) -> extendChain(digests, content, earlier));
+            }
+            archive.useStoredCopy(shard, cover.getLast(), file.path(), (copy, content) -> {
+                extendChain(digests, content, cover.getLast());
+                if (!content.checkpointDigests().contains(VerifiedSegment.computeDigest(end))) {
                     throw new VerificationException(
                             "shard " + shard + ": the copy of " + range + " in " + archive
                                     + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both");
                 }
                 listing.registerMember(expiries.memberName());
-                archive.syncCopy(shard, file, part);
+                for (SegmentRange stored : cover) {
+                    archive.syncCopy(shard, file, stored);
+                }
                 // These go first, because the archive may hold only the containing segment, which a repeated run would
                 // not list.
                 for (SegmentFile other : files) {
                     if (!other.equals(file) && range.contains(Objects.requireNonNull(other.range()))) {
                         BlockHeader otherEnd = directory.findLastHeader(other.range());
-                        if (otherEnd != null
-                                && !content.checkpointDigests().contains(VerifiedSegment.computeDigest(otherEnd))) {
+                        if (otherEnd != null && !digests.contains(VerifiedSegment.computeDigest(otherEnd))) {
                             throw new VerificationException(
                                     "shard " + shard + ": the node's segments of " + range + " and " + other.range()
                                             + " hold different blocks, so they and later ones were kept");
@@ -103,7 +114,7 @@ public final class PruneCommand implements Callable<Integer> {
                         directory.deleteContainedSegment(other.range());
                     }
                 }
-                directory.prune(range, part.equals(range) ? copy.path() : file.path(), archive.toString());
+                directory.prune(range, cover.equals(List.of(range)) ? copy.path() : file.path(), archive.toString());
             });
             spec.commandLine().getErr().println("shard " + shard + ": pruned " + range);
             prunedCount++;
@@ -113,5 +124,15 @@ public final class PruneCommand implements Callable<Integer> {
         spec.commandLine()
                 .getOut()
                 .println("shard " + shard + ": pruned " + prunedCount + " segments and freed " + byteCount + " bytes");
+    }
+
+    /** Adds the checkpoints of {@code content}, which must start at one of {@code digests}, unless it is the first segment of a cover. */
+    private static void extendChain(Set<Hash> digests, VerifiedSegment content, SegmentRange range)
+            throws VerificationException {
+        if (!digests.isEmpty() && !digests.contains(content.checkpointDigests().getFirst())) {
+            throw new VerificationException("the archived segment of " + range
+                    + " does not continue the one before it, so the node's segments from there on were kept");
+        }
+        digests.addAll(content.checkpointDigests());
     }
 }

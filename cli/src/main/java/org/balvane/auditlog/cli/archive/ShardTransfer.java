@@ -97,6 +97,12 @@ final class ShardTransfer {
         return verifiedRanges.contains(range);
     }
 
+    /** Returns whether verified segments with other bounds hold {@code range}, as they do after a node has fetched its history again. */
+    boolean isCoveredByOthers(SegmentRange range) {
+        return listing.findSegment(range) == null
+                && !range.findCover(verifiedRanges).isEmpty();
+    }
+
     /** Fails the transfer if the archive's chain lacks {@code header}, the source's own at the end of one of its segments. */
     void checkHeader(BlockHeader header) throws IOException {
         try {

@@ -1,19 +1,23 @@
 package org.balvane.auditlog.custody.index;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.index.Postings;
+import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.format.index.RunId;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.Pacer;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the missing runs of level 0 from the log, the newest first, as a node also fills its gaps. Not thread-safe. */
+/** Adds the missing runs, the newest first, as a node also fills its gaps: from its own blocks, or else from other nodes. Not thread-safe. */
 final class LogIndexer {
     static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
@@ -22,16 +26,18 @@ final class LogIndexer {
 
     private final LogHistory history;
     private final RunStore store;
+    private final RunSource peers;
     private final LongSupplier nanoClock;
     private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
 
-    /** When the log last refused the entries of a run. */
+    /** When a run was last unavailable. */
     private final Map<RunId, Long> failureNanosByRun = new HashMap<>();
 
     /** A block can span many runs. */
     private @Nullable Block lastBlock;
 
-    LogIndexer(LogHistory history, RunStore store, LongSupplier nanoClock) {
+    LogIndexer(LogHistory history, RunStore store, RunSource peers, LongSupplier nanoClock) {
+        this.peers = peers;
         this.history = history;
         this.store = store;
         this.nanoClock = nanoClock;
@@ -58,17 +64,55 @@ final class LogIndexer {
         if (failureNanosByRun.containsKey(id)) {
             return false;
         }
+        // Reading coded entries downloads a hundred times as much as their run.
+        boolean isAdded = tryReadLog(id, false) || tryFetchRun(id) || tryReadLog(id, true);
+        if (!isAdded) {
+            failureNanosByRun.put(id, nanoClock.getAsLong());
+        }
+        return isAdded;
+    }
+
+    private boolean tryReadLog(RunId id, boolean mayReadCoded) throws IOException, InterruptedException {
         RunBuilder builder = new RunBuilder(id);
         try {
+            if (!mayReadCoded && history.isOnlyCoded(history.findHeightOfLeaf(id.firstIndex()))) {
+                return false;
+            }
             while (!builder.isFull()) {
                 builder.addBlock(readBlockOf(builder.getNextIndex()));
             }
         } catch (HistoryUnavailableException _) {
-            failureNanosByRun.put(id, nanoClock.getAsLong());
             return false;
         }
-        store.addRun(id, builder::writeRun);
+        store.addRun(id, true, builder::writeRun);
         return true;
+    }
+
+    /** Fetches a run that contains {@code missing}. */
+    private boolean tryFetchRun(RunId missing) throws IOException, InterruptedException {
+        try {
+            RunHeader header = peers.fetchHeader(missing.firstIndex());
+            if (header.id().getEndIndex() > history.getTreeSize()) {
+                return false;
+            }
+            store.addRun(header.id(), false, path -> copyRun(header, path));
+            return true;
+        } catch (HistoryUnavailableException _) {
+            return false;
+        }
+    }
+
+    private Hash copyRun(RunHeader header, Path path) throws IOException, InterruptedException {
+        try (RunWriter writer = new RunWriter(path, header.id(), header.postingCount())) {
+            for (long page = 0; page < header.getPageCount(); ) {
+                Postings postings = new Postings(peers.fetchPages(header, page));
+                for (int position = 0; position < postings.getCount(); position++) {
+                    writer.addPosting(postings.getPrefix(position), postings.getOffset(position));
+                }
+                page += Postings.getPageCount(postings.getCount());
+            }
+            return writer.finish(header.rows());
+        }
     }
 
     private Block readBlockOf(long index) throws InterruptedException {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.custody.BackgroundLoops;
@@ -39,7 +40,7 @@ public final class LookupIndex implements AutoCloseable {
     private final LogHistory history;
     private final LongSupplier nanoClock;
     private final RunStore store;
-    private final LogIndexer indexer;
+
     private final RunMerger shortMerger;
     private final RunMerger longMerger;
     private final LongSupplier expiredSize;
@@ -60,15 +61,16 @@ public final class LookupIndex implements AutoCloseable {
         deletionNanos = nanoClock.getAsLong();
         store = new RunStore(dataDirectory.resolve("lookup"), nanoClock);
         store.loadRuns(history.getTreeSize());
-        indexer = new LogIndexer(history, store, nanoClock);
+
         shortMerger = new RunMerger(store);
         longMerger = new RunMerger(store);
     }
 
     /** Keeps the index up to date until it is closed, which must happen before the log is closed. */
-    public void start() {
+    public void start(RunSource peers) {
+        LogIndexer indexer = createIndexer(peers);
         loops.start("indexer", () -> {
-            if (!runShortStep()) {
+            if (!runShortStep(indexer)) {
                 Thread.sleep(POLL_INTERVAL);
             }
         });
@@ -90,10 +92,12 @@ public final class LookupIndex implements AutoCloseable {
                 file -> store.queryFile(file, RunFile::readHeader));
     }
 
-    /** Returns the {@link RunHeader#computeDigest} of the runs. It does not block. */
-    public Hash computeDigest(List<RunId> ids) {
-        return RunHeader.computeDigest(
-                ids.stream().map(id -> getRun(id).headerHash()).toList());
+    /** Returns the hash of each run's header, or zero if the node lacks it. It does not block. */
+    public List<Hash> listHashes(List<RunId> ids) {
+        return ids.stream()
+                .map(store::findRun)
+                .map(file -> file == null ? Hash.ZERO : file.headerHash())
+                .toList();
     }
 
     /** Answers at least the first of {@code queries}. */
@@ -101,13 +105,22 @@ public final class LookupIndex implements AutoCloseable {
         return collectAnswers(queries, query -> store.queryFile(getRun(query.run()), file -> file.prove(query)));
     }
 
+    /** Returns the pages of a run from {@code firstPage} on, as many as a proof holds, if there is one. */
+    public Optional<PostingProof> provePages(RunId id, long firstPage) {
+        return store.queryFile(getRun(id), file -> file.provePages(firstPage));
+    }
+
     @Override
     public void close() {
         loops.close();
     }
 
+    LogIndexer createIndexer(RunSource peers) {
+        return new LogIndexer(history, store, peers, nanoClock);
+    }
+
     /** Returns false if there is nothing to do now. */
-    boolean runShortStep() throws IOException, InterruptedException {
+    boolean runShortStep(LogIndexer indexer) throws IOException, InterruptedException {
         long unitCount = history.getTreeSize() / RunId.MIN_ENTRY_COUNT;
         if (unitCount == idleUnitCount && nanoClock.getAsLong() - idleNanos < IDLE_INTERVAL.toNanos()) {
             return false;

@@ -3,6 +3,7 @@ package org.balvane.auditlog.custody.index;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
@@ -36,14 +37,11 @@ record RunFile(Path path, RunId id, Hash headerHash) {
         }
     }
 
-    /** Returns what follows the tree. */
-    static Bytes encodeTail(RunHeader header) {
-        Bytes encoded = header.encode();
+    static Bytes encodeFooter(int headerLength, Hash headerHash) {
         return new Encoder()
-                .writeRaw(encoded)
                 .writeU8(FORMAT_VERSION)
-                .writeU32(encoded.length())
-                .write(Hash.compute(encoded))
+                .writeU32(headerLength)
+                .write(headerHash)
                 .toBytes();
     }
 
@@ -71,6 +69,32 @@ record RunFile(Path path, RunId id, Hash headerHash) {
                             <= query.prefix()) {
                 endPage++;
             }
+            PostingProof proof = provePages(input, header, firstPage, endPage);
+            // Damage in another page can mislead the search.
+            var _ = proof.verify(header, query);
+            return proof;
+        } catch (VerificationException e) {
+            throw new FormatException("the postings are out of order: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns as many pages from {@code firstPage} on as a proof holds, unless the run ends before. */
+    Optional<PostingProof> provePages(long firstPage) throws IOException {
+        try (ReadableFile input = ReadableFile.open(path)) {
+            RunHeader header = readHeader(input);
+            return firstPage >= header.getPageCount()
+                    ? Optional.empty()
+                    : Optional.of(provePages(
+                            input,
+                            header,
+                            firstPage,
+                            Math.min(header.getPageCount(), firstPage + PostingProof.MAX_PAGE_COUNT)));
+        }
+    }
+
+    private static PostingProof provePages(ReadableFile input, RunHeader header, long firstPage, long endPage)
+            throws IOException {
+        try {
             PostingProof proof = new PostingProof(
                     firstPage,
                     readPages(input, header, firstPage, (int) (endPage - firstPage)),
@@ -79,7 +103,7 @@ record RunFile(Path path, RunId id, Hash headerHash) {
                             firstPage,
                             endPage,
                             header.getPageCount()));
-            var _ = proof.verify(header, query);
+            proof.verifyPages(header);
             return proof;
         } catch (UncheckedIOException e) {
             throw e.getCause();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.index.Postings;
 import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.format.index.RunId;
@@ -36,7 +37,7 @@ final class RunMerger {
             for (RunFile child : children) {
                 readers.add(store.queryFile(child, RunReader::new));
             }
-            store.addRun(id, path -> writeRun(path, id, readers));
+            store.addRun(id, true, path -> writeRun(path, id, readers));
         } finally {
             for (RunReader reader : readers) {
                 reader.close();
@@ -45,7 +46,7 @@ final class RunMerger {
         return true;
     }
 
-    private RunHeader writeRun(Path path, RunId id, List<RunReader> readers) throws IOException, InterruptedException {
+    private Hash writeRun(Path path, RunId id, List<RunReader> readers) throws IOException, InterruptedException {
         GroupTable groups = new GroupTable();
         long postingCount = 0;
         long[] prefixes = new long[readers.size()];
@@ -75,6 +76,8 @@ final class RunMerger {
     }
 
     private long readNextPrefix(RunReader reader) {
-        return store.queryFile(reader.getFile(), _ -> reader.advance()) ? reader.getPrefix() : Long.MAX_VALUE;
+        return reader.advanceInBuffer() || store.queryFile(reader.getFile(), _ -> reader.readNextPages())
+                ? reader.getPrefix()
+                : Long.MAX_VALUE;
     }
 }

@@ -34,11 +34,13 @@ final class RunReader implements Closeable {
         return header;
     }
 
+    /** Moves to the next posting, unless that needs {@link #readNextPages}. */
+    boolean advanceInBuffer() {
+        return ++position < postings.getCount();
+    }
+
     /** Moves to the next posting, and returns false if there is none. Throws {@link FormatException} if the file is damaged. */
-    boolean advance() throws IOException {
-        if (++position < postings.getCount()) {
-            return true;
-        }
+    boolean readNextPages() throws IOException {
         if (pageTree.size() == header.getPageCount()) {
             if (!pageTree.computeRoot().equals(header.pageRoot())) {
                 throw new FormatException("the postings do not match their root");

@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.index.RunHeader;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.index.RunId;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
@@ -48,7 +48,8 @@ final class RunStore {
     }
 
     interface Writer {
-        RunHeader writeRun(Path path) throws IOException, InterruptedException;
+        /** Returns the hash of the run's header. */
+        Hash writeRun(Path path) throws IOException, InterruptedException;
     }
 
     RunStore(Path directory, LongSupplier nanoClock) {
@@ -73,23 +74,25 @@ final class RunStore {
         }
     }
 
-    /** One thread at a time may add the runs of a level. */
-    void addRun(RunId id, Writer writer) throws IOException, InterruptedException {
+    /** A run that {@code isNew}, unlike one that other nodes have, is offered only once they can have built it too. */
+    void addRun(RunId id, boolean isNew, Writer writer) throws IOException, InterruptedException {
         if (!Files.isDirectory(directory)) {
             // This must not recreate a data directory that was deleted.
             Files.createDirectory(directory);
         }
         long startNanos = nanoClock.getAsLong();
-        Path temporaryPath = directory.resolve(id.level() + ".incomplete");
+        Path temporaryPath = directory.resolve(Thread.currentThread().threadId() + ".incomplete");
         try {
-            RunHeader header = writer.writeRun(temporaryPath);
+            Hash headerHash = writer.writeRun(temporaryPath);
             Files.move(temporaryPath, getPath(id), StandardCopyOption.ATOMIC_MOVE);
             if (id.level() > 0) {
                 AtomicFiles.syncDirectory(directory);
             }
             putRun(
-                    new RunFile(getPath(id), id, header.computeHash()),
-                    id.level() == 0 ? 0 : MIN_OFFER_DELAY.toNanos() + 2 * (nanoClock.getAsLong() - startNanos));
+                    new RunFile(getPath(id), id, headerHash),
+                    id.level() == 0 || !isNew
+                            ? 0
+                            : MIN_OFFER_DELAY.toNanos() + 2 * (nanoClock.getAsLong() - startNanos));
         } catch (IOException | RuntimeException e) {
             Files.deleteIfExists(temporaryPath);
             throw e;

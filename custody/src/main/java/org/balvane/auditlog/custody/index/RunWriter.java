@@ -58,20 +58,23 @@ final class RunWriter implements Closeable {
         }
     }
 
-    /** Completes the file. It syncs only a merged run, since the others are quickly built again. */
-    RunHeader finish(List<RunHeader.Row> rows) throws IOException {
+    /** Completes the file, and returns the hash of its header. It syncs only a merged run, since the others are quickly built again. */
+    Hash finish(List<RunHeader.Row> rows) throws IOException {
         if (page.position() > 0) {
             writePage();
         }
         RunHeader header = new RunHeader(
                 id, postingCount, new MerkleFrontier(pageCount, List.copyOf(frontier)).computeRoot(), rows);
-        tailOutput.write(RunFile.encodeTail(header).toByteArray());
+        Bytes encoded = header.encode();
+        Hash headerHash = Hash.compute(encoded);
+        tailOutput.write(encoded.array(), encoded.offset(), encoded.length());
+        tailOutput.write(RunFile.encodeFooter(encoded.length(), headerHash).toByteArray());
         pageOutput.flush();
         tailOutput.flush();
         if (id.level() > 0) {
             tailChannel.force(false);
         }
-        return header;
+        return headerHash;
     }
 
     @Override

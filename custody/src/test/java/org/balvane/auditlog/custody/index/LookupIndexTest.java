@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
@@ -54,6 +55,7 @@ final class LookupIndexTest {
 
     private LogStore log;
     private LookupIndex index;
+    private LogIndexer indexer;
     private long nowNanos;
     private long expiredSize;
 
@@ -148,13 +150,13 @@ final class LookupIndexTest {
     void aKeyWithMorePostingsThanOneProofIsContinued() throws Exception {
         RunId id = new RunId(2, 0);
         Path path = directory.resolve("long.run");
-        RunHeader header;
         try (RunWriter writer = new RunWriter(path, id, 50_000)) {
             for (int offset = 0; offset < 50_000; offset++) {
                 writer.addPosting(7, offset);
             }
-            header = writer.finish(List.of());
+            writer.finish(List.of());
         }
+        RunHeader header = RunFile.open(path).readHeader();
 
         LongStream.Builder indexes = LongStream.builder();
         int proofCount = 0;
@@ -193,15 +195,16 @@ final class LookupIndexTest {
         runSteps();
         List<RunId> children = listRuns();
         assertThat(children).hasSize(34);
-        var digest = index.computeDigest(children);
+        List<Hash> hashes = index.listHashes(children);
+        assertThat(hashes).doesNotContain(Hash.ZERO);
 
         advanceClock(RunStore.MIN_OFFER_DELAY);
         assertThat(listRuns()).hasSize(4);
-        assertThat(index.computeDigest(children)).isEqualTo(digest);
+        assertThat(index.listHashes(children)).isEqualTo(hashes);
 
         advanceClock(RunStore.MIN_OFFER_DELAY.plus(RunStore.DELETION_DELAY));
         assertThat(listFiles()).hasSize(4);
-        assertThatThrownBy(() -> index.computeDigest(children)).isInstanceOf(HistoryUnavailableException.class);
+        assertThat(index.listHashes(children.subList(0, 32))).containsOnly(Hash.ZERO);
     }
 
     @Test
@@ -261,6 +264,17 @@ final class LookupIndexTest {
 
     private void reopenIndex() throws IOException {
         index = new LookupIndex(directory, log.getHistory(), () -> expiredSize, () -> nowNanos);
+        indexer = index.createIndexer(new RunSource() {
+            @Override
+            public RunHeader fetchHeader(long entryIndex) {
+                throw new AssertionError("the log has entry " + entryIndex);
+            }
+
+            @Override
+            public Bytes fetchPages(RunHeader header, long firstPage) {
+                throw new AssertionError("no header was fetched");
+            }
+        });
     }
 
     private void storeBlocks(long lastHeight) {
@@ -286,7 +300,7 @@ final class LookupIndexTest {
     }
 
     private void runSteps() throws Exception {
-        while (index.runShortStep() || index.runLongStep()) {}
+        while (index.runShortStep(indexer) || index.runLongStep()) {}
     }
 
     private List<RunId> listRuns() {

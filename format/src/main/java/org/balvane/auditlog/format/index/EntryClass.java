@@ -29,7 +29,10 @@ public enum EntryClass {
     private static final long ONES = 0x0101010101010101L;
     private static final int MIN_MARKER_LENGTH = 5;
     private static final Pattern ESCAPED_LETTER = Pattern.compile("\\\\u00[4-7]");
-    private static final Pattern PATIENT_REFERENCE = Pattern.compile("Patient/[^/?#|]+");
+    private static final Bytes RESERVED_PREFIX = Bytes.fromUtf8("auditlog:");
+    private static final Bytes ACCESS_KEY = Bytes.fromUtf8("auditlog:access");
+    private static final Bytes PATIENT_PREFIX = Bytes.fromUtf8("Patient/");
+    private static final Bytes URN_PREFIX = Bytes.fromUtf8("urn:");
 
     /** Returns the class that follows from the bytes of an unsealed {@code entry}, without parsing them. */
     public static EntryClass classifyRecord(Entry entry) {
@@ -86,17 +89,22 @@ public enum EntryClass {
 
     /** A notice's key, a patient's URL and an HL7 identifier concern the lookups of other keys, so they are undeclared. */
     private static EntryClass classifyKey(Bytes key) {
-        String text = decodeLatin1(key);
-        if (text.equals("auditlog:access")) {
-            return PATIENT_RECORD;
+        if (key.startsWith(RESERVED_PREFIX)) {
+            return key.equals(ACCESS_KEY) ? PATIENT_RECORD : UNDECLARED;
         }
-        if (text.startsWith("auditlog:") || text.contains("^")) {
-            return UNDECLARED;
+        boolean isReference = key.startsWith(PATIENT_PREFIX);
+        boolean hasSystem = false;
+        for (int offset = isReference ? PATIENT_PREFIX.length() : 0; offset < key.length(); offset++) {
+            byte value = key.array()[key.offset() + offset];
+            boolean endsId = value == '/' || value == '?' || value == '#' || value == '|';
+            if (value == '^'
+                    || (isReference && endsId)
+                    || (value == 'P' && key.slice(offset, key.length() - offset).startsWith(PATIENT_PREFIX))) {
+                return UNDECLARED;
+            }
+            hasSystem |= value == '|';
         }
-        if (text.contains("Patient/")) {
-            return PATIENT_REFERENCE.matcher(text).matches() ? PATIENT_RECORD : UNDECLARED;
-        }
-        return text.startsWith("urn:") || text.contains("|") ? PATIENT_RECORD : KEYED_RECORD;
+        return isReference || hasSystem || key.startsWith(URN_PREFIX) ? PATIENT_RECORD : KEYED_RECORD;
     }
 
     private static String decodeLatin1(Bytes bytes) {

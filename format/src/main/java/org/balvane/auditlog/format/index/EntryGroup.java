@@ -29,18 +29,18 @@ public record EntryGroup(Kind kind, int tagSecretId, Bytes recipientIds, long ke
         }
     }
 
-    /** Returns the group of a stored {@code entry} that {@code member} appended. */
+    /** Returns the group, without a key, of a stored {@code entry} that {@code member} appended. */
     public static EntryGroup classifyEntry(int member, Entry entry) {
         if (!Entry.isSealed(entry.data())) {
-            return create(new Kind(member, false, EntryClass.classifyRecord(entry)), 0, Bytes.EMPTY, entry.key());
+            return createUnknown(new Kind(member, false, EntryClass.classifyRecord(entry)));
         }
         try {
             SealHeader header = SealHeader.readStart(new Decoder(entry.data()));
-            return create(
+            return new EntryGroup(
                     new Kind(member, true, header.entryClass()),
                     header.tagSecretId(),
                     header.listRecipientIds(),
-                    entry.key());
+                    ANY_KEY);
         } catch (FormatException _) {
             return createUnknown(new Kind(member, true, EntryClass.UNDECLARED));
         }
@@ -60,18 +60,12 @@ public record EntryGroup(Kind kind, int tagSecretId, Bytes recipientIds, long ke
                 decoder.readI64());
     }
 
-    public EntryGroup withoutKey() {
-        return new EntryGroup(kind, tagSecretId, recipientIds, ANY_KEY);
+    public EntryGroup withKey(long newKeyPrefix) {
+        return new EntryGroup(kind, tagSecretId, recipientIds, newKeyPrefix);
     }
 
     @Override
     public void writeTo(Encoder encoder) {
         encoder.write(kind).writeU32(tagSecretId).write(recipientIds).writeI64(keyPrefix);
-    }
-
-    private static EntryGroup create(Kind kind, int tagSecretId, Bytes recipientIds, Bytes storedKey) {
-        boolean namesKey =
-                kind.entryClass() == EntryClass.KEYED_RECORD || kind.entryClass() == EntryClass.SOURCE_RECORD;
-        return new EntryGroup(kind, tagSecretId, recipientIds, namesKey ? Postings.computePrefix(storedKey) : ANY_KEY);
     }
 }

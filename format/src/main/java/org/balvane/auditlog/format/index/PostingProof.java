@@ -24,8 +24,12 @@ public record PostingProof(long firstPage, Bytes pages, RangeProof proof) implem
                 RangeProof.readFrom(decoder));
     }
 
-    public Answer verify(RunHeader header, PostingQuery query) throws VerificationException {
+    public void verifyPages(RunHeader header) throws VerificationException {
         proof.verify(firstPage, Postings.hashPages(pages), header.getPageCount(), header.pageRoot());
+    }
+
+    public Answer verify(RunHeader header, PostingQuery query) throws VerificationException {
+        verifyPages(header);
         Postings postings = new Postings(pages);
         int last = postings.getCount() - 1;
         boolean reachesEnd = firstPage * Postings.PAGE_POSTING_COUNT + postings.getCount() == header.postingCount();

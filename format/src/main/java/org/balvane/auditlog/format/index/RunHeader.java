@@ -45,11 +45,6 @@ public record RunHeader(RunId id, long postingCount, Hash pageRoot, List<Row> ro
                                 EntryGroup.readFrom(input), input.readU64(), input.readU64(), input.readU64())));
     }
 
-    /** Returns the value on which nodes agree about the runs with {@code headerHashes}. */
-    public static Hash computeDigest(List<Hash> headerHashes) {
-        return Hash.compute(new Encoder().writeList(headerHashes).toBytes());
-    }
-
     public Hash computeHash() {
         return Hash.compute(encode());
     }

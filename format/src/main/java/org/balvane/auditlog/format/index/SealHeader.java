@@ -44,6 +44,17 @@ public record SealHeader(Bytes transferMac, int version, Bytes wrappedKeys, Entr
                 : new SealHeader(transferMac, version, wrappedKeys, EntryClass.UNDECLARED, 0);
     }
 
+    /** Returns the bytes of {@code data} that {@link #readStart} reads, or none if they are malformed. */
+    public static Bytes sliceStart(Bytes data) {
+        try {
+            Decoder decoder = new Decoder(data);
+            var _ = readStart(decoder);
+            return decoder.sliceFrom(0);
+        } catch (FormatException _) {
+            return Bytes.EMPTY;
+        }
+    }
+
     /** Reads the prefix and the version. */
     public static int readVersion(Decoder decoder) {
         if (!decoder.readRaw(Math.min(Entry.SEALED_PREFIX.length(), decoder.getRemainingLength()))

@@ -29,6 +29,7 @@ final class Repairer {
 
     private List<HistoryMaintenance.Gap> gaps = List.of();
     private boolean hadPeers;
+    private long backfilledCount;
 
     /** Whether an attempt has failed since the peers were last asked what they have pruned. */
     private boolean hasNewFailure;
@@ -66,6 +67,7 @@ final class Repairer {
         List<SegmentRange> suspects = maintenance.findSuspects();
         if (gaps.isEmpty() && suspects.isEmpty() && maintenance.findRequested() == null) {
             scheduler.clearUsage();
+            backfilledCount = 0;
         } else if (hadPeers == client.listPeers().isEmpty()) {
             hadPeers = !hadPeers;
             retries.clear();
@@ -81,7 +83,7 @@ final class Repairer {
             return;
         }
         for (HistoryMaintenance.Gap gap : gaps.reversed()) {
-            if (attempt(gap.firstHeight(), gap.last().header().height(), () -> fetcher.shrinkGap(gap))) {
+            if (attempt(gap.firstHeight(), gap.last().header().height(), () -> shrinkGap(gap))) {
                 return;
             }
         }
@@ -90,6 +92,16 @@ final class Repairer {
             tracker.pollPeers();
         }
         Thread.sleep(POLL_INTERVAL);
+    }
+
+    private boolean shrinkGap(HistoryMaintenance.Gap gap) throws IOException, InterruptedException {
+        if (!maintenance.hasSpaceForBackfill(backfilledCount)) {
+            throw new IOException(
+                    "the rest of the disk is reserved for new blocks; run 'auditlog archive' and 'auditlog prune'");
+        }
+        boolean hasShrunk = fetcher.shrinkGap(gap);
+        backfilledCount += hasShrunk ? 1 : 0;
+        return hasShrunk;
     }
 
     private boolean repair(SegmentRange range) throws IOException, InterruptedException {

@@ -184,6 +184,8 @@ public final class NodeMetrics {
                 .set((double) ranges.coded().getCount());
         getGauge("custody_holders", "Current members that have certified a fragment of every coded range")
                 .set(ranges.holders().size());
+        getGauge("failed_challenges", "Members that did not supply the fragment that this node last asked for")
+                .set(custody.getFailedMembers().size());
         getGauge("missing_fragments", "Coded ranges whose fragment awaits repair")
                 .set((double) custody.countMissingFragments());
         getGauge("coding_delay_seconds", "How much longer than the policy allows full copies have stayed")

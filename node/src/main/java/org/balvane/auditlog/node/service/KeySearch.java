@@ -36,7 +36,7 @@ public final class KeySearch {
         return switch (request) {
             case IndexRequest.ListRuns list ->
                 new IndexResponse.Runs(index.listRuns(list.firstIndex(), list.endIndex(), IndexRequest.MAX_ITEM_COUNT));
-            case IndexRequest.GetDigest get -> new IndexResponse.Digest(index.computeDigest(get.runs()));
+            case IndexRequest.GetHashes get -> new IndexResponse.Hashes(index.listHashes(get.runs()));
             case IndexRequest.FindPostings find -> new IndexResponse.Proofs(index.provePostings(find.queries()));
         };
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.Admission;
@@ -19,7 +18,6 @@ import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
@@ -34,7 +32,7 @@ public final class ReplicaAdapter implements ServedReplica {
     private final boolean wasDiskIntact;
     private final ReplicaHealth health;
     private final Supplier<Response.HistoryStatus> historyStatus;
-    private final LongSupplier missingFragmentCount;
+    private final Supplier<CustodyStatus> custodyStatus;
     private final Executor guard;
 
     /** The {@code guard} runs each event at once, unless the replica has failed, and takes over its exceptions. */
@@ -43,9 +41,9 @@ public final class ReplicaAdapter implements ServedReplica {
             boolean wasDiskIntact,
             ReplicaHealth health,
             Supplier<Response.HistoryStatus> historyStatus,
-            LongSupplier missingFragmentCount,
+            Supplier<CustodyStatus> custodyStatus,
             Executor guard) {
-        this.missingFragmentCount = missingFragmentCount;
+        this.custodyStatus = custodyStatus;
         this.historyStatus = historyStatus;
         this.health = health;
         this.replica = replica;
@@ -148,9 +146,7 @@ public final class ReplicaAdapter implements ServedReplica {
 
     @Override
     public CustodyStatus getCustodyStatus() {
-        CertifiedRanges ranges = getState().getRanges();
-        return new CustodyStatus(
-                ranges.coded().endIndex(), ranges.expired().endIndex(), missingFragmentCount.getAsLong());
+        return custodyStatus.get();
     }
 
     @Override

@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.testkit.Auditlog;
@@ -28,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class CodedLifecycleIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final int BATCH_ENTRY_COUNT = 3000;
+    private static final int BLOCK_COUNT = 400;
 
     @TempDir
     private Path root;
@@ -58,24 +62,26 @@ final class CodedLifecycleIT {
         waitUntil(
                 "the member that has pruned signs too",
                 () -> readStatus().get("coded_size").asLong() == BATCH_ENTRY_COUNT);
+        appendBlocks();
         Thread.sleep(10_000);
         Instant holdTime = Instant.now().minusSeconds(1);
         Thread.sleep(3000);
         appendBatch("held");
+        int size = 2 * BATCH_ENTRY_COUNT + BLOCK_COUNT;
 
         runClusterCommand("add-member");
         runClusterCommand("remove-member", "--member=0");
-        waitUntil("both batches are coded", () -> readStatus().get("coded_size").asLong() == 2 * BATCH_ENTRY_COUNT);
+        waitUntil("both batches are coded", () -> readStatus().get("coded_size").asLong() == size);
         assertThat(runCommand("read --shard=0 --node=4 --client", getClientFile())
                         .expectExitCode(0)
                         .output()
                         .lines())
-                .hasSize(2 * BATCH_ENTRY_COUNT);
+                .hasSize(size);
 
         changePolicy("--retention=10s", "--hold=case=" + holdTime);
         waitUntil(
                 "the old batch has expired",
-                () -> readStatus().get("expired_size").asLong() == BATCH_ENTRY_COUNT);
+                () -> readStatus().get("expired_size").asLong() >= BATCH_ENTRY_COUNT);
         runClusterCommand("kill", "--member=2");
         ClusterGenerator.deleteTree(getDataDirectory(2));
         runClusterCommand("start", "--member=2");
@@ -93,10 +99,10 @@ final class CodedLifecycleIT {
         assertAuditsPass();
 
         changePolicy("--release-hold=case");
+        appendBlocks();
         waitUntil(
                 "the held batch has expired",
-                () -> readStatus().get("expired_size").asLong() == 2 * BATCH_ENTRY_COUNT);
-        appendBatch("new");
+                () -> readStatus().get("expired_size").asLong() >= size);
     }
 
     /** Uses the fragments of the newcomer and of the wiped member. */
@@ -113,10 +119,10 @@ final class CodedLifecycleIT {
                                 getDataDirectory(4))
                         .expectExitCode(0)
                         .output())
-                .contains("the entries before index " + BATCH_ENTRY_COUNT, "expired under the retention policy");
+                .contains("expired under the retention policy");
         assertThat(OfflineTestBase.runGoVerifier("log", cluster.getGenesisFile(), rebuilt))
-                .startsWith(2 * BATCH_ENTRY_COUNT + " ")
-                .contains("from index " + BATCH_ENTRY_COUNT);
+                .startsWith(2 * BATCH_ENTRY_COUNT + BLOCK_COUNT + " ")
+                .contains("the retention policy expired");
     }
 
     private void changePolicy(String... options) throws Exception {
@@ -154,6 +160,16 @@ final class CodedLifecycleIT {
                         root.resolve(key + ".receipts"),
                         input)
                 .expectExitCode(0);
+    }
+
+    /** A range expires only once the blocks up to the next stored checkpoint are past the retention too. */
+    private void appendBlocks() throws Exception {
+        try (AuditLogClient client = AuditLogClient.open(getClientFile())) {
+            for (int count = 0; count < BLOCK_COUNT; count++) {
+                client.append(new Entry(Bytes.fromUtf8("filler"), Bytes.fromUtf8("filler")))
+                        .join();
+            }
+        }
     }
 
     private JsonNode readStatus() throws Exception {

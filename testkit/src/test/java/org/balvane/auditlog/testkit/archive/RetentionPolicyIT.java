@@ -61,7 +61,7 @@ final class RetentionPolicyIT extends OfflineTestBase {
 
         deleteWithRecord(100, earlier);
 
-        assertThat(runOffline("verify log", archive).expectExitCode(0).errors())
+        assertThat(runOffline("verify log", archive).expectExitCode(0).output())
                 .contains("the current retention policy would forbid the expiry by member-0");
     }
 

@@ -8,13 +8,13 @@ import org.balvane.auditlog.format.TaggedCodec;
 import org.balvane.auditlog.format.index.PostingQuery;
 import org.balvane.auditlog.format.index.RunId;
 
-/** A request about a node's lookup index. A node that lacks a named run refuses it with {@link RefusalReason#HISTORY_MISSING}. */
+/** A request about a node's lookup index.  */
 public sealed interface IndexRequest extends Encodable {
     int MAX_ITEM_COUNT = 256;
 
     TaggedCodec<IndexRequest> CODEC = new TaggedCodec<IndexRequest>("index request")
             .register(0, ListRuns.class, ListRuns::readFrom)
-            .register(1, GetDigest.class, GetDigest::readFrom)
+            .register(1, GetHashes.class, GetHashes::readFrom)
             .register(2, FindPostings.class, FindPostings::readFrom);
 
     /** Asks for the first {@link IndexResponse.Runs} that overlap the indexes from {@code firstIndex} to before {@code endIndex}. */
@@ -29,10 +29,10 @@ public sealed interface IndexRequest extends Encodable {
         }
     }
 
-    /** Asks for the {@link IndexResponse.Digest} of {@code runs}. It names no key. */
-    record GetDigest(List<RunId> runs) implements IndexRequest {
-        static GetDigest readFrom(Decoder decoder) {
-            return new GetDigest(decoder.readList("run", MAX_ITEM_COUNT, RunId::readFrom));
+    /** Asks for the {@link IndexResponse.Hashes} of {@code runs}. It names no key. */
+    record GetHashes(List<RunId> runs) implements IndexRequest {
+        static GetHashes readFrom(Decoder decoder) {
+            return new GetHashes(decoder.readList("run", MAX_ITEM_COUNT, RunId::readFrom));
         }
 
         @Override

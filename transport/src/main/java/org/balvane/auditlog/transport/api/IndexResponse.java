@@ -21,11 +21,15 @@ public sealed interface IndexResponse extends Response {
         }
     }
 
-    /** A {@link RunHeader#computeDigest}. */
-    record Digest(Hash hash) implements IndexResponse {
+    /** The hash of each run's header, or zero for a run that the node lacks. */
+    record Hashes(List<Hash> headerHashes) implements IndexResponse {
+        static Hashes readFrom(Decoder decoder) {
+            return new Hashes(decoder.readList("hash", IndexRequest.MAX_ITEM_COUNT, Decoder::readHash));
+        }
+
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.write(hash);
+            encoder.writeList(headerHashes);
         }
     }
 

@@ -78,7 +78,7 @@ public sealed interface Response extends Encodable
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
             .register(45, IndexResponse.Runs.class, IndexResponse.Runs::readFrom)
-            .register(46, IndexResponse.Digest.class, decoder -> new IndexResponse.Digest(decoder.readHash()))
+            .register(46, IndexResponse.Hashes.class, IndexResponse.Hashes::readFrom)
             .register(47, IndexResponse.Proofs.class, IndexResponse.Proofs::readFrom)
             .register(40, CeremonyFile.class, CeremonyFile::readFrom)
             .register(55, Warmup.class, decoder -> new Warmup(decoder.readU16()))
