@@ -302,7 +302,7 @@ public sealed interface Request extends Encodable {
     record GetCeremonyFile(CeremonyFile.Step step) implements Request {
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.writeU8(step.ordinal());
+            encoder.writeEnum(step);
         }
     }
 
