@@ -119,7 +119,7 @@ public final class BlockReceiver implements BlockTree.Observer {
             registration.relayed = true;
             context.send(relayBudget.selectRecipients(getFollowersWithout(header), header), relayed);
             if (block != null) {
-                chunkStates.get(block).sentChunks = List.of(relayed);
+                chunkStates.get(block).recordSent(List.of(relayed), uplink);
             }
         }
         if (block != null) {

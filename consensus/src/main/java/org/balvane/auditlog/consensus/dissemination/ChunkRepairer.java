@@ -158,6 +158,7 @@ public final class ChunkRepairer {
             if (state.sentChunks.size() == context.getOtherVoters().size()
                     && block.isInTerm(context.getEpoch(), votes.getTerm())
                     && !block.isCommitted()
+                    && !state.isStreamed
                     && block.getHolders().size() <= context.getCommittee().getFaultLimit()) {
                 for (int follower : followers.subtract(block.getHolders())) {
                     context.send(
@@ -185,6 +186,7 @@ public final class ChunkRepairer {
                 sendDataChunks(sender, block, request);
             }
         } else if (!state.sentChunks.isEmpty()
+                && !state.isStreamed
                 && !state.answeredPeers.contains(sender)
                 && pending.getHolders().size() < context.getQuorum()) {
             state.answeredPeers = state.answeredPeers.with(sender);

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.dissemination;
 
 import java.util.List;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.MemberSet;
@@ -14,6 +15,9 @@ public final class ChunkState {
 
     /** At the leader all chunks, by index; at a follower the one that it relayed. */
     List<Chunk> sentChunks = List.of();
+
+    /** Whether {@link #sentChunks} went over TCP, where a repeated chunk would only queue behind the first. */
+    boolean isStreamed;
 
     /** When a new chunk last arrived. */
     long activeMillis;
@@ -42,6 +46,11 @@ public final class ChunkState {
     MemberSet answeredPeers = MemberSet.EMPTY;
 
     long answeredMillis = Context.NEVER;
+
+    void recordSent(List<Chunk> chunks, Uplink uplink) {
+        sentChunks = chunks;
+        isStreamed = chunks.getFirst().getDataLength() > uplink.getMaxBurstBytes();
+    }
 
     public boolean isCollecting() {
         return chunks != null;

@@ -80,7 +80,7 @@ public final class Dissemination {
             context.send(follower, chunks.get(context.getCommittee().getChunkIndex(follower, context.self)));
         }
         if (pending != null) {
-            chunkStates.get(pending).sentChunks = chunks;
+            chunkStates.get(pending).recordSent(chunks, uplink);
         }
     }
 
