@@ -35,9 +35,6 @@ public final class BlockWindow {
     /** The time that a block takes when nothing queues. */
     private long baseMillis;
 
-    private long newestSeenMillis;
-    private long newestMillis;
-
     public BlockWindow(IntSupplier voterCount, LongSupplier clock, NetworkEstimator estimator) {
         this.voterCount = voterCount;
         this.clock = clock;
@@ -65,8 +62,7 @@ public final class BlockWindow {
         long now = clock.getAsLong();
         committedBytes.add(now, byteCount);
         if (seenMillis != Context.NEVER) {
-            newestSeenMillis = seenMillis;
-            newestMillis = Math.min(now - seenMillis, ProgressTracker.MAX_LAG_MILLIS);
+            long newestMillis = Math.min(now - seenMillis, ProgressTracker.MAX_LAG_MILLIS);
             blockMillis.add(newestMillis);
             blockBytes.add(payloadBytes);
             // If blocks become slower for another reason than load, the window shrinks until this measures them again.
@@ -113,11 +109,6 @@ public final class BlockWindow {
     /** Returns the part of {@link #getQueueMillis} that the transmission of larger blocks does not explain. */
     long getExcessMillis() {
         return getQueueMillis() - getTransmissionMillis() / 2;
-    }
-
-    /** Like {@link #getExcessMillis} for the newest committed block, or 0 if it was first seen before {@code sinceMillis}. */
-    long getNewestExcessMillis(long sinceMillis) {
-        return newestSeenMillis < sinceMillis ? 0 : newestMillis - baseMillis - getTransmissionMillis() / 2;
     }
 
     /**

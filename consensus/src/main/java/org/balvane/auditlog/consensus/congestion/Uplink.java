@@ -46,7 +46,6 @@ public final class Uplink {
     private boolean isAnyPathCongested;
     private long heartbeatMillis = Context.NEVER;
     private long roundStartMillis;
-    private long decreasedMillis;
     private long overflowMillis = Context.NEVER;
     private long roundBytes;
     private long tickStartMillis;
@@ -57,9 +56,6 @@ public final class Uplink {
 
     /** The part of {@link #roundBytes} that had the lowest priority, and so took only what the shard left unused. */
     private long roundSpareBytes;
-
-    /** The part of {@link #roundBytes} in chunks that were too long for datagrams. */
-    private long roundStreamBytes;
 
     private boolean isMostlySpare;
 
@@ -147,20 +143,13 @@ public final class Uplink {
             controller.setCompetitiveRate(isLeading() ? estimator.getPeerRate() / 2 : 0);
             // The next sample must show the effect of a decrease, and not its cause again.
             boolean hasRateFallen = controller.finishRound(
-                    now - roundStartMillis,
-                    roundBytes,
-                    // A burst that waits in TCP sockets delays no heartbeat, so it proves only what was delivered.
-                    isMostlyStreamed() ? Math.min(peakRate, sample.deliveryRate()) : peakRate,
-                    addSocketDelay(sample),
-                    arePeersSaturated || isLeaderSaturated());
-            decreasedMillis = hasRateFallen ? now : decreasedMillis;
+                    now - roundStartMillis, roundBytes, peakRate, sample, arePeersSaturated || isLeaderSaturated());
             overflowMillis = hasRateFallen && sample.lossRate() > OVERFLOW_LOSS_RATE ? now : overflowMillis;
             estimator.startSample(hasRateFallen ? now : 0);
             roundStartMillis = now;
             isMostlySpare = 2 * roundSpareBytes > roundBytes;
             roundBytes = 0;
             roundSpareBytes = 0;
-            roundStreamBytes = 0;
             peakRate = 0;
             isAnyPathCongested =
                     Arrays.stream(context.getOtherVoters().toArray()).anyMatch(this::isPathCongested);
@@ -305,27 +294,8 @@ public final class Uplink {
                 && heartbeat.pacingRate() <= NARROW_LINK_FACTOR * getRate();
     }
 
-    /** Heartbeats overtake the chunks that wait in the leader's TCP sockets, so that queue shows only in late blocks. */
-    private PathSample addSocketDelay(PathSample sample) {
-        if (!isMostlyStreamed() || !isLeading()) {
-            return sample;
-        }
-        // A repair delays a block as well, so this is grounds only for the smallest decrease.
-        long socketMillis = (window.getNewestExcessMillis(decreasedMillis) - estimator.getHopMillis()) / 4;
-        return new PathSample(
-                Math.max(sample.queueMillis(), Math.min(socketMillis, Context.TICK_MILLIS / 2)),
-                sample.lossRate(),
-                sample.packetCount(),
-                sample.deliveryRate(),
-                sample.roundTripMillis());
-    }
-
     private boolean isLeading() {
         return tree.getRoot().getHeader().leader() == context.self;
-    }
-
-    private boolean isMostlyStreamed() {
-        return 2 * roundStreamBytes > roundBytes;
     }
 
     private boolean isLeaderSaturated() {
@@ -397,9 +367,6 @@ public final class Uplink {
         long byteCount = (long) message.estimateWireBytes() * recipients.size();
         roundBytes += byteCount;
         tickBytes += byteCount;
-        if (message.getPriority() == Priority.LIVE && message.estimateWireBytes() > getMaxBurstBytes()) {
-            roundStreamBytes += byteCount;
-        }
         if (message.getPriority() == Priority.CONTROL) {
             unpaidControlBytes += (double) byteCount;
         } else {

@@ -66,14 +66,6 @@ class BlockWindowTest {
     }
 
     @Test
-    void blockFromBeforeADecreaseShowsNoExcess() {
-        commitBlocks(100, BLOCK_BYTES);
-        commitBlocks(300, BLOCK_BYTES);
-        assertThat(window.getNewestExcessMillis(nowMillis - 300)).isEqualTo(200);
-        assertThat(window.getNewestExcessMillis(nowMillis - 299)).isZero();
-    }
-
-    @Test
     void fetchedBlockIsNotTimed() {
         commitBlocks(100, BLOCK_BYTES);
         window.recordCommit(0, Context.NEVER, BLOCK_BYTES);
