@@ -56,7 +56,8 @@ public final class MeasuredNode {
         tree = new BlockTree(context, chain.getState(), null);
         progress = new ProgressTracker(context::getOtherVoters, context::getTimeMillis);
         estimator = new NetworkEstimator(context::getVoterCount, BOOT_ID);
-        window = new BlockWindow(context::getVoterCount, context::getTimeMillis, estimator);
+        window = new BlockWindow(
+                context::getVoterCount, context::getTimeMillis, context::getLeastWriteMillis, estimator);
         CertifiedHead head = new CertifiedHead(
                 context, tree, new VoteJournal(context, ScriptedShard.createEmptyState()), context::getTimeMillis);
         peers = new Peers(context, progress, head, new VoteDelayMeter(context, tree), window::computeTransferMillis);

@@ -21,11 +21,15 @@ public final class BlockWindow {
     /** The chunks, their relay with the prepare votes, the commit votes and the signatures. */
     public static final int BLOCK_HOP_COUNT = 4;
 
+    /** The early vote, the block and the lock. */
+    private static final int BLOCK_SYNC_COUNT = 3;
+
     /** The slowest peer of the quorum may be saturated, and a larger window then lengthens its hop. */
     private static final long MAX_SLOWDOWN_MILLIS = 600;
 
     private final IntSupplier voterCount;
     private final LongSupplier clock;
+    private final LongSupplier leastWriteMillis;
     private final NetworkEstimator estimator;
     private final SlidingSum committedBytes = new SlidingSum();
     private final PeakAverage blockBytes = new PeakAverage();
@@ -35,9 +39,11 @@ public final class BlockWindow {
     /** The time that a block takes when nothing queues. */
     private long baseMillis;
 
-    public BlockWindow(IntSupplier voterCount, LongSupplier clock, NetworkEstimator estimator) {
+    public BlockWindow(
+            IntSupplier voterCount, LongSupplier clock, LongSupplier leastWriteMillis, NetworkEstimator estimator) {
         this.voterCount = voterCount;
         this.clock = clock;
+        this.leastWriteMillis = leastWriteMillis;
         this.estimator = estimator;
     }
 
@@ -113,10 +119,15 @@ public final class BlockWindow {
 
     /**
      * Returns the time that a block would take now without a queue of blocks. A quorum that comes to need a slow
-     * peer takes longer, and a window that took that for a queue would shrink without end (journal/slower-quorum-collapses-the-window.md).
+     * peer, or whose syncs all slow down, takes longer, and a window that took that for a queue would shrink without end (journal/slower-quorum-collapses-the-window.md).
      */
     private long getExpectedMillis() {
-        return baseMillis + Math.min(MAX_SLOWDOWN_MILLIS, BLOCK_HOP_COUNT * estimator.getHopSpreadMillis());
+        return Math.clamp(
+                Math.max(
+                        baseMillis + BLOCK_HOP_COUNT * estimator.getHopSpreadMillis(),
+                        BLOCK_SYNC_COUNT * leastWriteMillis.getAsLong()),
+                baseMillis,
+                baseMillis + MAX_SLOWDOWN_MILLIS);
     }
 
     /** One bundle of the largest size would be a long queue on a narrow link. */

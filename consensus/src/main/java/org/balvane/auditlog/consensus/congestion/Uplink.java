@@ -226,11 +226,6 @@ public final class Uplink {
         return queue.getByteCount(priority) / controller.getRate();
     }
 
-    /** Returns the bytes of {@code priority} that wait to be sent to {@code member}. */
-    public long getBacklogBytes(Priority priority, int member) {
-        return queue.getByteCount(priority, member);
-    }
-
     /** Returns whether a reply with history for {@code member} is worth reading from the disk. */
     public boolean hasRoom(int member) {
         return queue.getByteCount(Priority.CATCH_UP, member) < DeliveryWindow.MIN_BYTES;

@@ -215,7 +215,8 @@ public final class Replica {
         health = new HealthClock(context, progress);
         votes = new VoteJournal(context, stored);
         head = new CertifiedHead(context, tree, votes, health::getMillis);
-        window = new BlockWindow(context::getVoterCount, context::getTimeMillis, estimator);
+        window = new BlockWindow(
+                context::getVoterCount, context::getTimeMillis, context::getLeastWriteMillis, estimator);
         stages = new StageMeter(context);
         voteDelays = new VoteDelayMeter(context, tree);
         peers = new Peers(context, progress, head, voteDelays, window::computeTransferMillis);

@@ -287,6 +287,10 @@ public final class Context {
         });
     }
 
+    public long getLeastWriteMillis() {
+        return writes.getLeastMillis();
+    }
+
     public long getOldestWriteAgeMillis() {
         return writes.getOldestAgeMillis(getTimeMillis());
     }

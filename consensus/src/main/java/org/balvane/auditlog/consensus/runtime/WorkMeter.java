@@ -7,8 +7,12 @@ import org.balvane.auditlog.ledger.LedgerState;
 
 /** Measures how long this node's own writes or computations take, including their wait for the disk or a processor. */
 final class WorkMeter {
+    private static final long LEAST_SAMPLE_LIFETIME_MILLIS = 500;
+
     private final NavigableMap<Long, Long> startMillisBySequence = new TreeMap<>();
     private PeakAverage durationMillis = new PeakAverage();
+    private long leastMillis;
+    private long leastFinishedMillis;
     private long finishedMillis;
     private long nextSequence;
 
@@ -21,7 +25,18 @@ final class WorkMeter {
 
     void finishTask(long sequence, long nowMillis) {
         finishedMillis = nowMillis;
-        durationMillis.add(nowMillis - Objects.requireNonNull(startMillisBySequence.remove(sequence)));
+        long sampleMillis = nowMillis - Objects.requireNonNull(startMillisBySequence.remove(sequence));
+        durationMillis.add(sampleMillis);
+        if (sampleMillis <= leastMillis || nowMillis - leastFinishedMillis > LEAST_SAMPLE_LIFETIME_MILLIS) {
+            // Each step at most doubles it, because the first sample after the expiry may have waited.
+            leastMillis = Math.min(sampleMillis, 2 * leastMillis + Context.TICK_MILLIS);
+            leastFinishedMillis = nowMillis;
+        }
+    }
+
+    /** Returns about the duration of the shortest recent tasks, which waited for no others. */
+    long getLeastMillis() {
+        return leastMillis;
     }
 
     long getOldestAgeMillis(long nowMillis) {

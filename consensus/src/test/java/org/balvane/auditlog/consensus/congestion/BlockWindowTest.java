@@ -12,7 +12,7 @@ class BlockWindowTest {
     private static final long BYTES_PER_MILLISECOND = BLOCK_BYTES / 10;
     private final NetworkEstimator estimator = new NetworkEstimator(() -> 7, 1);
     private long nowMillis = 10_000;
-    private final BlockWindow window = new BlockWindow(() -> 7, () -> nowMillis, estimator);
+    private final BlockWindow window = new BlockWindow(() -> 7, () -> nowMillis, () -> 0, estimator);
 
     @Test
     void unqueuedWindowHoldsThreeTimesTheBlockTimeAndATick() {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RelayReport;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +19,7 @@ final class RelayScenarioTest {
     private static final int FAULT_LIMIT = 5;
     private static final int DEFAULT_DATA_CHUNK_COUNT = 11;
 
-    private final Scenario scenario = startScenario();
+    private final Scenario scenario = startScenario(Set.of());
     private final int leader = scenario.shard.getLeader();
     private final MemberSet followers = MemberSet.ofAll(MEMBER_COUNT).without(leader);
     private final MemberSet faulty = scenario.getFollowers(FAULT_LIMIT);
@@ -49,6 +51,35 @@ final class RelayScenarioTest {
         scenario.assertStableFor(2000);
 
         assertThat(Scenario.computePercentile(latenciesMillis, 99)).isLessThan(400);
+    }
+
+    @Test
+    void falseChunksAreReportedAsAbsentWithoutWaitingForTheBlockToBeOverdue() {
+        Scenario scenario = startScenario(Set.of(Property.NO_HONEST_BAN));
+        long[] reportedMillis = {Long.MAX_VALUE};
+        long[] corruptedMillis = {Long.MAX_VALUE};
+        scenario.shard.getWorkload().addProducer(home, 10);
+        scenario.network.setFilter((sender, recipient, message) -> {
+            long now = scenario.shard.getTimeMillis();
+            if (sender == home
+                    && message instanceof RelayReport report
+                    && faulty.subtract(report.absentRelays()).isEmpty()) {
+                reportedMillis[0] = Math.min(reportedMillis[0], now);
+            }
+            if (recipient == home && faulty.contains(sender) && message instanceof Chunk chunk) {
+                corruptedMillis[0] = Math.min(corruptedMillis[0], now);
+                byte[] data = chunk.data().toByteArray();
+                data[0] ^= 1;
+                Chunk corrupted = new Chunk(chunk.header(), chunk.index(), chunk.proof(), Bytes.wrap(data));
+                scenario.shard.getNode(home).receive(sender, corrupted);
+                return false;
+            }
+            return true;
+        });
+
+        scenario.runFor(1000);
+
+        assertThat(reportedMillis[0] - corruptedMillis[0]).isLessThan(70);
     }
 
     @Test
@@ -89,8 +120,9 @@ final class RelayScenarioTest {
         assertThat(relayedCounts[home]).isLessThan(relayedCounts[faulty.toArray()[0]] * 2 / 3);
     }
 
-    private static Scenario startScenario() {
+    private static Scenario startScenario(Set<Property> uncheckedProperties) {
         Settings settings = Scenario.createSettings(MEMBER_COUNT);
+        settings.properties.removeAll(uncheckedProperties);
         settings.tuning = Scenario.CODING_EVERY_BLOCK;
         settings.network = NetworkProfile.WAN.withLossRate(0);
         Scenario scenario = new Scenario(settings);

@@ -20,6 +20,8 @@ enum Fault {
     FOLLOWERS_CRASH,
     /** Likewise, and one more follower, which every quorum then needs, takes 110 ms longer for each sync. */
     SLOW_BARE_QUORUM,
+    /** Every member takes 110 ms longer for each sync. */
+    SLOW_SYNCS,
     /** f followers crash, and start again after 5 s. */
     FOLLOWERS_RESTART,
     LEADER_CRASHES,
@@ -44,7 +46,7 @@ enum Fault {
         SimulatedShard shard = new Simulation(settings).getShards().getFirst();
         MemberSet leader = shard.getNextCandidates(1);
         return switch (this) {
-            case NONE -> MemberSet.EMPTY;
+            case NONE, SLOW_SYNCS -> MemberSet.EMPTY;
             case LEADER_CRASHES, BUSIEST_DELAYED, SUCCESSOR_DELAYED, LEADER_LIES -> leader;
             case LEADERS_LIE -> shard.getNextCandidates(settings.getFaultLimit());
             case PAUSES, FOLLOWERS_CRASH, SLOW_BARE_QUORUM, FOLLOWERS_RESTART, FOLLOWERS_LIE ->
@@ -83,6 +85,8 @@ enum Fault {
         }
         if (isCrash()) {
             members.forEach(shard::crash);
+        } else if (this == SLOW_SYNCS) {
+            shard.getNodes().forEach(node -> node.setExtraSyncMillis(SLOW_SYNC_MILLIS));
         } else if (this == PAUSES) {
             pauseRepeatedly(shard, members);
         } else if (this != NONE) {

@@ -101,11 +101,12 @@ final class SaturationSweepTest {
         assertThat(result.latencies().all().getPercentile(99)).as("%s", result).isLessThan(maxP99Millis);
     }
 
-    @Test
-    void bareQuorumWithASlowDiskKeepsItsThroughput() {
+    @ParameterizedTest
+    @CsvSource({"SLOW_BARE_QUORUM, 6000", "SLOW_SYNCS, 12500"})
+    void quorumThatSlowsDownKeepsItsThroughput(Fault fault, int entriesPerSecond) {
         RunOptions options = createShortRun(12);
-        options.entriesPerSecond = 6000;
-        options.fault = Fault.SLOW_BARE_QUORUM;
+        options.entriesPerSecond = entriesPerSecond;
+        options.fault = fault;
 
         SweepResult result = SweepRun.runCase(new SweepCase(Variant.NARROW, 16, 1000, 70, 2, 70, 1, 1, 2), options);
 
