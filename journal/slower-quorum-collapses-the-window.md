@@ -19,6 +19,10 @@ Simulator, 16 members at 12,500/s, five down, and one survivor with slower syncs
 The middle column also raised the light members' p99 on saturated disks from 630 to 830 ms, since a hop includes the wait for the disk. The last column was measured with the whole excess, whose noise raised that p99 to 1,389 ms in one seed.
 The rule now counts only the excess over 1.5 times the median, and the same p99 is 630 to 660 ms.
 
+If *every* member's syncs slow down by 110 ms (`--fault SLOW_SYNCS`), the median rises too, and the shard fell to 4,500 entries a second in three of three seeds. So a block is also expected to take three times the node's shortest recent write,
+which has waited for no other. A moving average that falls at once and rises by an eighth took in too many long writes on saturated disks (1,045 ms in one seed); the least sample of half a second does not (630 to 646 ms).
+Not built: raising the base time whenever a smaller window leaves blocks as slow. A saturated processor's rate varies enough to trigger that again and again.
+
 Wrong guesses: a survivor that is descheduled for up to 100 ms half of the time gave 259 / 385 and no collapse; an occasional gap between commits lets the base time rise. A trace of 45 real processes on one shared machine showed only its lack of processors.
 
 ## False chunks
@@ -41,4 +45,4 @@ When 14 members crash and return after 5 s, at 12,500/s on 500 Mbit/s, the worst
 
 1. Repeat both cases on separate machines, with the leader's block time, window and pacing rate logged.
 2. The leader sees no relayed chunk, so it alone goes on serving liars that the followers have muted: with 16 members it sends 7 bytes per entry byte, at the lowest priority. On a real host that also costs its event loop. It could leave committed blocks to other holders.
-3. If the syncs of *all* members slow down at once, the median rises too, and the window depends on a gap between commits to measure its base time again.
+3. If the routes of *all* members lengthen at once, the window still depends on a gap between commits to measure its base time again. That was not run.
