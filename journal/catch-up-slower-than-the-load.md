@@ -37,7 +37,17 @@ Seconds until the lag was at most one block, sampled every 0.5 s. Two alternatin
 | 2.5, 4.0, 2.5, 4.0 | 2.5, 2.0, 2.0, 2.0 |
 
 Without the priority, at load averages of 30 to 150 and not alternating, the old code took 4.5, 6.0 and over 8.5 s, and builds without the rule on reconnections 2.0 to 6.5 s.
-In the simulator, seed 1 of a 0.8 s pause at 350 Mbit/s went from 1,100 to 870 ms at worst; another seed still takes 1,070.
+In the simulator, seed 1 of a 0.8 s pause at 350 Mbit/s went from 1,100 to 870 ms at worst. Together with the other changes of that time, all 16 seeds take at most 900 ms.
+
+It costs duplicates on a narrow link, whose paced TCP senders show no queue at first. Bytes received per needed byte at 25 Mbit/s, over six seeds:
+
+| | Round trip of 1 ms | 70 ms | 300 ms |
+|---|---|---|---|
+| Without the growth | 1.03 to 1.07 | 1.03 to 1.12 | 1.07 to 1.12 |
+| With it | 1.14 to 1.25 | 1.07 to 1.13 | 1.08 to 1.11 |
+| Growth only if no queue showed during the whole reply | 1.08 to 1.23 | 1.05 to 1.08 | 1.08 to 1.13 |
+| **No hedge of a large reply while a queue shows** | 1.06 to 1.21 | 1.01 to 1.05 | 1.05 to 1.08 |
+| That, and growth only for replies within 32 round trips | 1.04 to 1.27 | 1.01 to 1.04 | 1.05 to 1.09 |
 
 The first 1.5 s still show no progress: the log moves by whole ranges, and the first blocks travel on cold connections. Coded datagrams would avoid that.
 Whether the 29 nodes would now keep up has not been run on many machines.

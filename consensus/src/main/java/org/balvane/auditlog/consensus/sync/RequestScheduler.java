@@ -133,6 +133,8 @@ final class RequestScheduler<K> {
             } else if (!isHedge) {
                 tryRequest(demands.get(index), item, usable, now);
             } else if (hedgedBytes < RequestWindow.MIN_BYTES
+                    // A second copy of a large reply would only lengthen the queue that delays the first.
+                    && (item.replyBytes < RequestWindow.MIN_BYTES || network.isInboundPathIdle())
                     && isDue(
                             item.sentMillis
                                     + getHedgeDelayMillis(

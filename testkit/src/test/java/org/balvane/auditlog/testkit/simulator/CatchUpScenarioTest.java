@@ -142,7 +142,6 @@ class CatchUpScenarioTest {
     }
 
     @Test
-    @ExpectedFailure(message = "catch-up milliseconds")
     void pausedNodeFetchesItsGapInOneRoundOnEverySeed() {
         for (long seed = 2; seed <= 16; seed++) {
             assertCatchUpAfterPauses(seed, 350, 1050);
