@@ -14,7 +14,6 @@ import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.replica.Replica;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
