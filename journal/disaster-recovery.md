@@ -31,5 +31,5 @@ In the simulator on `wan`, with half of the disks lost and exactly a quorum rest
 
 1. Record the coded ranges that cannot be rebuilt in the configuration, and let custody certificates and changes of the members skip them.
 2. A report can name a lock whose block its member withholds. Let a report carry the blocks above its checkpoint.
-3. A producer whose entries were lost meets a log that is behind its own state. Nothing tests what the gateway then does.
+3. A producer whose entries were lost is ahead of the log, and waits until its process restarts (tried by hand with a gateway and no spooled entries). Let the client notice the recovery point.
 4. No model covers the restart.

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -23,9 +24,15 @@ class DisasterScenarioTest {
     @CsvSource({"4, 1", "4, 2", "4, 3", "4, 4", "7, 1", "7, 2", "7, 3", "16, 1", "45, 1"})
     void shardThatLostHalfOfItsDisksRestartsWithEveryReceipt(int memberCount, long seed) {
         Scenario scenario = start(Scenario.createSettings(memberCount, seed));
-        SignedConfiguration order = loseDisks(scenario, MemberSet.ofAll(memberCount / 2));
+        MemberSet lost = MemberSet.ofAll(memberCount / 2);
+        SignedConfiguration order = loseDisks(scenario, lost);
+        MemberSet bareQuorum =
+                MemberSet.ofAll(scenario.settings.getQuorum() - 1).with(findHighestReporter(scenario, lost));
+        if (bareQuorum.size() < scenario.settings.getQuorum()) {
+            bareQuorum = MemberSet.ofAll(scenario.settings.getQuorum());
+        }
 
-        restartNodes(scenario, MemberSet.ofAll(scenario.settings.getQuorum()), order);
+        restartNodes(scenario, bareQuorum, order);
 
         Scenario.printMeasurement("restart of " + memberCount + " members, ms", scenario.waitForReceipt());
         assertThat(scenario.shard.getNewestHeader().epoch()).isOne();
@@ -84,14 +91,23 @@ class DisasterScenarioTest {
         MemberSet all = MemberSet.ofAll(scenario.settings.memberCount);
         all.forEach(scenario.shard::crash);
         lost.forEach(scenario.shard::wipeDisk);
-        BlockId highest = Arrays.stream(
-                        all.subtract(lost).subtract(scenario.settings.liars).toArray())
-                .mapToObj(member ->
-                        VoteState.decode(scenario.shard.getDisk(member).getVoteState()))
-                .map(votes -> Objects.requireNonNull(votes.lock()).block())
-                .max(BlockId.ORDER)
-                .orElseThrow();
+        BlockId highest = readLock(scenario, findHighestReporter(scenario, lost));
         return scenario.simulation.getConsortium().signRecovery(new RecoveryPoint(0, highest, 0, List.of(Hash.ZERO)));
+    }
+
+    /** Returns the honest survivor with the highest lock, which may be the only one that has its block. */
+    private static int findHighestReporter(Scenario scenario, MemberSet lost) {
+        MemberSet survivors =
+                MemberSet.ofAll(scenario.settings.memberCount).subtract(lost).subtract(scenario.settings.liars);
+        return Arrays.stream(survivors.toArray())
+                .boxed()
+                .max(Comparator.comparing(member -> readLock(scenario, member), BlockId.ORDER))
+                .orElseThrow();
+    }
+
+    private static BlockId readLock(Scenario scenario, int member) {
+        VoteState votes = VoteState.decode(scenario.shard.getDisk(member).getVoteState());
+        return Objects.requireNonNull(votes.lock()).block();
     }
 
     private static void restartNodes(Scenario scenario, MemberSet members, SignedConfiguration order) {
