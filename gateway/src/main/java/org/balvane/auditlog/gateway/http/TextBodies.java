@@ -26,7 +26,7 @@ final class TextBodies {
         int lineStart = 0;
         BitSet controlValues = new BitSet();
         boolean hasControlCharacter = false;
-        for (int i = 0; i < body.length(); i++) {
+        for (int i = skipPrintableBytes(body, 0); i < body.length(); i = skipPrintableBytes(body, i + 1)) {
             int value = Byte.toUnsignedInt(body.array()[body.offset() + i]);
             if (value < ' ' && TEXT_CONTROL_CHARACTERS.indexOf(value) < 0) {
                 hasControlCharacter = true;
@@ -41,5 +41,16 @@ final class TextBodies {
             }
         }
         return controlValues.cardinality() > MAX_DISTINCT_CONTROL_COUNT && 2 * binaryLength > body.length();
+    }
+
+    /** Returns the first index from {@code firstIndex} on that has a control character or the last byte. */
+    private static int skipPrintableBytes(Bytes body, int firstIndex) {
+        byte[] array = body.array();
+        int lastOffset = body.offset() + body.length() - 1;
+        int offset = body.offset() + firstIndex;
+        while (offset < lastOffset && Byte.toUnsignedInt(array[offset]) >= ' ') {
+            offset++;
+        }
+        return offset - body.offset();
     }
 }
