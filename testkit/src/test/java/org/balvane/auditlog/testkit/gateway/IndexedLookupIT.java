@@ -40,9 +40,6 @@ import org.junit.jupiter.api.io.TempDir;
 final class IndexedLookupIT {
     private static final int BATCH_COUNT = 4;
     private static final int BATCH_RECORD_COUNT = 5000;
-    private static final String EVENT =
-            "{\"resourceType\":\"AuditEvent\",\"id\":\"%s\",\"recorded\":\"2027-01-01T10:00:00Z\",\"agent\":[{\"who\":"
-                    + "{\"reference\":\"Practitioner/4\"}}],\"entity\":[%s]}";
     private static final String PATIENT = "{\"what\":{\"reference\":\"Patient/%s\"}}";
     private static final String IDENTIFIER = "{\"what\":{\"type\":\"Patient\",\"identifier\":%s}}";
 
@@ -293,7 +290,9 @@ final class IndexedLookupIT {
     }
 
     private static String createEvent(String id, String entities) {
-        return EVENT.formatted(id, entities);
+        return ("{\"resourceType\":\"AuditEvent\",\"id\":\"%s\",\"recorded\":\"2027-01-01T10:00:00Z\",\"agent\":[{\"who\":"
+                        + "{\"reference\":\"Practitioner/4\"}}],\"entity\":[%s]}")
+                .formatted(id, entities);
     }
 
     private static Entry createEntry(String key, String text) {
