@@ -48,6 +48,6 @@ A wiped node of a log of 50 million small entries was ready 3.6 s after its star
 2. Recode ranges, for a cluster that shrinks by a quarter or outgrows its spare fragments. The rule also counts the codes of epochs whose ranges have expired.
 3. Repair downloads `k` times what it stores, one range at a time. A peer that sends only the fragment must recode the whole range, since the proof needs every fragment's root, and the tables need `f + 1` equal hashes.
 4. A node that only restored an old disk learns of a missing fragment from its scrubber or a challenge, so its claim can be wrong until then. A challenge can be answered by rebuilding the cell.
-5. Prefetch the next run of a sequential coded read, and give proofs of old entries their own queue. Coded pages are now built eight at a time.
+5. Give proofs of old entries their own queue. Coded pages are now built eight at a time, and a sequential read or repair fetches four runs ahead; neither gain was measured.
 6. Keep fragments in the member's directory or S3 store, and move the archive code out of `cli` and `storage`.
 7. Not measured: the p99 beside coding at the peak, repair at scale, and the cost of six years. The simulator knows nothing of custody. Expiry had kills at each step, but no power loss.

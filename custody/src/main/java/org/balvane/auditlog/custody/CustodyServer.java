@@ -24,7 +24,8 @@ final class CustodyServer {
     /** What a request costs at least, so that small answers cannot keep the disk busy. */
     private static final int REQUEST_COST_BYTES = 64 << 10;
 
-    private static final int MAX_REQUESTS_PER_PEER = 8;
+    /** Covers a peer's concurrent pages, prefetches and repair. */
+ private static final int MAX_REQUESTS_PER_PEER = 24;
 
     private final RangeStore store;
     private final LookupIndex index;

@@ -66,7 +66,9 @@ public final class CustodyService implements AutoCloseable {
         PeerSource peers = new PeerSource(store, gatherer);
         custodian = new Custodian(log, store, peers, host, keepsFullCopies);
         scrubber = new RangeScrubber(store, scrubBytesPerSecond);
-        log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
+        log.getMaintenance()
+                .attachCodedHistory(
+                        new CodedRanges(store, new ContentReader(peers, Thread::startVirtualThread)), keepsFullCopies);
         loops.start("custody-server", server::serveNextRequest);
         index.start(new PeerRuns(gatherer, () -> state));
         startIfNeeded();

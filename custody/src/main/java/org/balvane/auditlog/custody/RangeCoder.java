@@ -79,7 +79,7 @@ final class RangeCoder {
     private Custody codeFragments(RangeWriter.Target target, Custody custody, LedgerState newest)
             throws IOException, VerificationException, InterruptedException {
         // A cache of its own keeps a repair from evicting what clients read.
-        ContentReader content = new ContentReader(peers);
+        ContentReader content = new ContentReader(peers, Thread::startVirtualThread);
         RangeHeaders headers = peers.fetchHeaders(custody.range(), newest);
         RangeStart start = content.readStart(custody);
         RangeBlocks blocks = new RangeBlocks(custody, headers, start);

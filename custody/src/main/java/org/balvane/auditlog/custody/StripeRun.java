@@ -30,6 +30,10 @@ record StripeRun(Custody custody, int firstStripe, int stripeCount) {
         return Math.min(stripeCount * custody.code().getStripeBytes(), custody.contentLength() - getContentOffset());
     }
 
+    int getContentEnd() {
+        return getContentOffset() + getContentLength();
+    }
+
     int getFragmentOffset() {
         return firstStripe * CodeParameters.CELL_BYTES;
     }

@@ -30,6 +30,7 @@ final class TestNode implements CustodyHost, Closeable {
     final Path directory;
     final LogStore log;
     final RangeStore store;
+    final PeerSource peers;
     final RangeCoder coder;
     final LookupIndex index;
     final Challenger challenger;
@@ -67,7 +68,7 @@ final class TestNode implements CustodyHost, Closeable {
         server = new CustodyServer(store, index, this);
         challenger = new Challenger(store, gatherer, this);
 
-        PeerSource peers = new PeerSource(store, gatherer);
+        peers = new PeerSource(store, gatherer);
         coder = new RangeCoder(log.getHistory(), store, peers);
         custodian = new Custodian(log, store, peers, this, keepsFullCopies);
         log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);

@@ -147,9 +147,12 @@ public final class HistoryMaintenance {
      */
     public boolean hasSpaceForBackfill(long fetchedCount) throws IOException {
         FileStore disk = Files.getFileStore(catalog.getLayout().directory());
-        long reserveBytes =
-                Math.min(Math.min(disk.getTotalSpace() / 4, MAX_RESERVE_BYTES), fetchedCount * segmentBytes);
-        return disk.getUsableSpace() > reserveBytes + Math.min(segmentBytes, reserveBytes);
+        return disk.getUsableSpace() > computeRequiredSpace(disk.getTotalSpace(), segmentBytes, fetchedCount);
+    }
+
+    static long computeRequiredSpace(long diskBytes, long segmentBytes, long fetchedCount) {
+        long reserveBytes = Math.min(Math.min(diskBytes / 4, MAX_RESERVE_BYTES), fetchedCount * segmentBytes);
+        return reserveBytes + Math.min(segmentBytes, reserveBytes);
     }
 
     /** Returns whether a gap may have appeared since the last call. */

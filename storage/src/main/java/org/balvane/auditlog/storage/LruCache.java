@@ -16,6 +16,12 @@ public final class LruCache<K, V> {
         this.capacity = capacity;
     }
 
+    public boolean contains(K key) {
+        synchronized (values) {
+            return values.containsKey(key);
+        }
+    }
+
     /** Loads a missing value without holding the lock, so two threads may both load it. */
     public V get(K key, Loader<V> loader) throws IOException {
         synchronized (values) {
