@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class ContentReader {
     private static final int CACHED_RUN_COUNT = 16;
 
-    
     private static final int MAX_PREFETCH_COUNT = 4;
 
     private final Source source;

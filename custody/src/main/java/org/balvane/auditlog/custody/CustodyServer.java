@@ -25,7 +25,7 @@ final class CustodyServer {
     private static final int REQUEST_COST_BYTES = 64 << 10;
 
     /** Covers a peer's concurrent pages, prefetches and repair. */
- private static final int MAX_REQUESTS_PER_PEER = 24;
+    private static final int MAX_REQUESTS_PER_PEER = 24;
 
     private final RangeStore store;
     private final LookupIndex index;
