@@ -22,8 +22,8 @@ class EntryClassTest {
     @ParameterizedTest
     @ValueSource(strings = {"AuditEvent", "AuditMessage", "\\u0041"})
     void aMarkerOfAnEventIsFoundAtEveryOffset(String marker) {
-        for (int before = 0; before < 20; before++) {
-            for (int after = 0; after < 20; after++) {
+        for (int before = 0; before < 70; before++) {
+            for (int after = 0; after < 40; after++) {
                 assertThat(classifyRecord("key", "u".repeat(before) + marker + "A".repeat(after)))
                         .isEqualTo(EntryClass.UNDECLARED);
                 assertThat(classifyRecord("key", "u".repeat(before) + "Audit" + "A".repeat(after)))

@@ -28,6 +28,7 @@ public enum EntryClass {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final long ONES = 0x0101010101010101L;
     private static final int MIN_MARKER_LENGTH = 5;
+    private static final int CHUNK_BYTES = 32;
     private static final Pattern ESCAPED_LETTER = Pattern.compile("\\\\u00[4-7]");
     private static final Bytes RESERVED_PREFIX = Bytes.fromUtf8("auditlog:");
     private static final Bytes ACCESS_KEY = Bytes.fromUtf8("auditlog:access");
@@ -63,11 +64,13 @@ public enum EntryClass {
         byte[] array = data.array();
         int end = data.offset() + data.length() - MIN_MARKER_LENGTH + 1;
         int start = data.offset();
-        for (; start + Long.BYTES <= end; start += Long.BYTES) {
-            long first = (long) WORDS.get(array, start);
-            long second = (long) WORDS.get(array, start + 1) ^ (ONES * 'u');
-            if ((hasZeroByte((first ^ (ONES * 'A')) | second) || hasZeroByte((first ^ (ONES * '\\')) | second))
-                    && hasMarkerStart(array, start, start + Long.BYTES)) {
+        for (; start + CHUNK_BYTES <= end; start += CHUNK_BYTES) {
+            if ((findPairs(array, start)
+                                    | findPairs(array, start + 8)
+                                    | findPairs(array, start + 16)
+                                    | findPairs(array, start + 24))
+                            != 0
+                    && hasMarkerStart(array, start, start + CHUNK_BYTES)) {
                 return mayHoldEvent(decodeLatin1(data));
             }
         }
@@ -83,8 +86,11 @@ public enum EntryClass {
         return false;
     }
 
-    private static boolean hasZeroByte(long word) {
-        return ((word - ONES) & ~word & (ONES << 7)) != 0;
+    /** Returns 0 only if none of 8 bytes from {@code offset} on is an 'A' or a backslash before a 'u'. Both have 0x40 under the mask 0xe2. */
+    private static long findPairs(byte[] array, int offset) {
+        long word = (((long) WORDS.get(array, offset) & (ONES * 0xe2)) ^ (ONES * 0x40))
+                | ((long) WORDS.get(array, offset + 1) ^ (ONES * 'u'));
+        return (word - ONES) & ~word & (ONES << 7);
     }
 
     /** A notice's key, a patient's URL and an HL7 identifier concern the lookups of other keys, so they are undeclared. */
