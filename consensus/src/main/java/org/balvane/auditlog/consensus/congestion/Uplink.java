@@ -23,8 +23,6 @@ public final class Uplink {
     /** A paced message waits for a processor when it is created, and again for its timer, and these waits vary. */
     private static final int LOOP_DELAYS_PER_BURST = 3;
 
-    /** More than the pacing rates of nodes on equal links differ. */
-    private static final int NARROW_LINK_FACTOR = 4;
 
     /** Neither parity nor spare chunks make up for this loss. */
     private static final double OVERFLOW_LOSS_RATE = 0.25;
@@ -59,14 +57,8 @@ public final class Uplink {
 
     private boolean isMostlySpare;
 
-    /** Whether the last congestion showed on the paths to most peers. */
-    private boolean isCongestionLocal;
 
-    /** How long this link has been full in either direction, while a quorum of peers has met no similar limit. */
-    private long narrowMillis;
 
-    /** How long the downlink has been full, less half of the other time. */
-    private long downlinkFullMillis;
 
     /** The peer whose request is being answered, or -1. */
     private int requester = -1;
@@ -136,10 +128,8 @@ public final class Uplink {
         tickBytes = 0;
         PathSample sample = estimator.findSample(roundStartMillis, now, window.getExcessMillis());
         if (sample != null && now > roundStartMillis) {
-            if (controller.isCongested(sample)) {
-                isCongestionLocal = estimator.isQueueOnMostPaths();
-            }
-            // Followers excuse a leader's backlog only while it sends about a third of their rate.
+            
+            // Followers complain about a leader's backlog unless it sends about a third of their rate.
             controller.setCompetitiveRate(isLeading() ? estimator.getPeerRate() / 2 : 0);
             // The next sample must show the effect of a decrease, and not its cause again.
             boolean hasRateFallen = controller.finishRound(
@@ -157,7 +147,7 @@ public final class Uplink {
                     > context.getCommittee().getFaultLimit();
             estimator.setOwnPacingRate(controller.getRate());
         }
-        updateNarrowMillis();
+        
         // A peer learns this node's height from heartbeats, so they come often enough for it to count as current.
         sendHeartbeats(tree.getBlocks().isEmpty() ? ProgressTracker.MAX_CURRENT_LAG_MILLIS : 2 * Context.TICK_MILLIS);
     }
@@ -231,31 +221,9 @@ public final class Uplink {
         return queue.getByteCount(Priority.CATCH_UP, member) < DeliveryWindow.MIN_BYTES;
     }
 
-    /** Returns whether this link is saturated, and the quorum has met no limit near its rate even in the longest probe. */
-    public boolean isNarrow() {
-        return narrowMillis >= ProgressTracker.SILENCE_MILLIS;
-    }
 
-    /** Returns whether a narrow link is full inbound, and hardly any peer has met a similar limit, as they do if all links narrow. */
-    public boolean isDownlinkBottleneck() {
-        return isNarrow()
-                && 2 * downlinkFullMillis >= ProgressTracker.SILENCE_MILLIS
-                && estimator.countPeers(this::hasSimilarLimit) <= Math.max(1, context.getStragglerLimit());
-    }
 
-    /** Forwards can fill a leader's downlink so that too few arrive to fill its uplink. */
-    private boolean isDownlinkCongested() {
-        return !estimator.areProcessorsSaturated()
-                && estimator.computeInboundQueueMillis() > CongestionController.QUEUE_THRESHOLD_MILLIS;
-    }
 
-    /**
-     * Returns how long a block should occupy this link to test the followers' links, or 0. They send a little less than the
-     * leader, so on equal links they meet their limit only in a burst. It grows gradually, to spare shallow buffers.
-     */
-    public long getProbeMillis() {
-        return 2 * Context.TICK_MILLIS * narrowMillis / ProgressTracker.SILENCE_MILLIS;
-    }
 
     /** Returns how long a full block should occupy the quorum's links, which are idle while the leader waits for a processor. */
     public long getMinBlockMillis() {
@@ -268,26 +236,7 @@ public final class Uplink {
         return estimator.getQuorumRate();
     }
 
-    private void updateNarrowMillis() {
-        downlinkFullMillis = Math.clamp(
-                downlinkFullMillis + (isDownlinkCongested() ? Context.TICK_MILLIS : -Context.TICK_MILLIS / 2),
-                0,
-                ProgressTracker.SILENCE_MILLIS);
-        if (estimator.countPeers(heartbeat -> !hasSimilarLimit(heartbeat)) < context.getQuorum()) {
-            narrowMillis = 0;
-        } else if (!(isOwnLinkSaturated() && isCongestionLocal) && !isDownlinkCongested()) {
-            narrowMillis = Math.max(0, narrowMillis - Context.TICK_MILLIS / 2);
-        } else if (estimator.computeMedianQueueMillis() <= 2 * Context.TICK_MILLIS
-                && estimator.computeInboundQueueMillis() <= ProgressTracker.SILENCE_MILLIS / 3) {
-            // A longer queue would smooth the probe, or delay the peers' reports on it.
-            narrowMillis = Math.min(narrowMillis + Context.TICK_MILLIS, ProgressTracker.SILENCE_MILLIS);
-        }
-    }
 
-    private boolean hasSimilarLimit(Heartbeat heartbeat) {
-        return heartbeat.pacingRate() < CongestionController.UNLIMITED_RATE
-                && heartbeat.pacingRate() <= NARROW_LINK_FACTOR * getRate();
-    }
 
     private boolean isLeading() {
         return tree.getRoot().getHeader().leader() == context.self;

@@ -2,7 +2,6 @@ package org.balvane.auditlog.consensus.leader;
 
 import java.util.function.IntSupplier;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
-import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Message;
@@ -165,7 +164,7 @@ public final class BlockSchedule {
         // Chunks from many peers meet in one buffer, so each should take a millisecond, and at most a burst.
         long chunkBytes = Math.max(
                 Math.max(rate, Math.min(rate * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES)),
-                Math.max(uplink.getRate() * uplink.getProbeMillis(), rate * uplink.getMinBlockMillis())
+                rate * uplink.getMinBlockMillis()
                         / followerCount);
         return dataChunkCount.getAsInt() * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
     }
@@ -174,14 +173,9 @@ public final class BlockSchedule {
     private long getLinkIntervalMillis() {
         int followerCount = countFollowers();
         long rate = uplink.getQuorumRate();
-        long probeMillis = uplink.getRate() == CongestionController.UNLIMITED_RATE
-                ? uplink.getProbeMillis()
-                : Math.min(uplink.getProbeMillis(), followerCount * MAX_CHUNK_BYTES / uplink.getRate());
         return Math.max(
-                probeMillis,
-                Math.max(
                         Math.min(uplink.getMinBlockMillis(), followerCount * MAX_CHUNK_BYTES / rate),
-                        Math.min(followerCount * Uplink.BURST_MILLIS, followerCount * EFFICIENT_CHUNK_BYTES / rate)));
+                        Math.min(followerCount * Uplink.BURST_MILLIS, followerCount * EFFICIENT_CHUNK_BYTES / rate));
     }
 
     /**

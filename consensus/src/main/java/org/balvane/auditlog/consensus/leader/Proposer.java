@@ -75,10 +75,6 @@ public final class Proposer {
                 && context.canVote();
     }
 
-    /** Returns whether more bundle bytes wait than one block may carry. */
-    public boolean hasBacklog() {
-        return pool.getQueuedBytes() > schedule.getMaxBlockBytes();
-    }
 
     public boolean requestHandover(Handover cause) {
         if (isLeader() && !isResigning()) {
@@ -166,7 +162,9 @@ public final class Proposer {
                     dueMillis,
                     schedule.getSendableMillis(cutMillis, parent.getHeader().payload()));
         }
-        if (context.getTimeMillis() < dueMillis && !(parent.getHeader().isTermStart() && pool.hasWork())) {
+        // Entries wait from the last block of a term to the second of the next, so neither waits for its interval.
+boolean isImmediate = requestedHandover != Handover.NONE || (parent.getHeader().isTermStart() && pool.hasWork());
+if (context.getTimeMillis() < dueMillis && !isImmediate) {
             alarm.setNoLaterThan(dueMillis);
             return;
         }

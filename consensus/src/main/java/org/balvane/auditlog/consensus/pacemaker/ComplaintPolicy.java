@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.consensus.timing.Timeouts;
 import java.util.List;
 import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
@@ -40,7 +41,8 @@ public final class ComplaintPolicy {
     private final BlockTree tree;
     private final CertifiedHead head;
     private final HealthClock health;
-    private final LoadMeter loadMeter;
+    private final Timeouts timeouts;
+private final LoadMeter loadMeter;
     private final Escalator escalator;
     private final InclusionTimers inclusion;
 
@@ -60,14 +62,14 @@ public final class ComplaintPolicy {
             BlockTree tree,
             CertifiedHead head,
             HealthClock health,
-            LoadMeter loadMeter,
-            Escalator escalator,
+            Timeouts timeouts, LoadMeter loadMeter, Escalator escalator,
             InclusionTimers inclusion) {
         this.context = context;
         this.tree = tree;
         this.head = head;
         this.health = health;
-        this.loadMeter = loadMeter;
+        this.timeouts = timeouts;
+this.loadMeter = loadMeter;
         this.escalator = escalator;
         this.inclusion = inclusion;
     }
@@ -99,7 +101,8 @@ public final class ComplaintPolicy {
 
     public void tick() {
         long now = context.getTimeMillis();
-        boolean canJudge = head.isTermEstablished() && health.isRunning();
+        // A node that sees no checkpoint may be the one that is cut off, and the progress timeout covers the other case.
+boolean canJudge = head.isTermEstablished() && health.isRunning() && health.getMillis() - head.getAdvancedHealthMillis() < timeouts.getTurnaroundMillis(0);
         boolean isLate = canJudge && escalator.getOwnExcessMillis() >= 0;
         boolean isNearlyLate = canJudge && escalator.getOwnExcessMillis() >= -NEARLY_LATE_MARGIN_MILLIS;
         if (isNearlyLate) {

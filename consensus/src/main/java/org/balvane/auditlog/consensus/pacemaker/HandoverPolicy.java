@@ -125,7 +125,7 @@ public final class HandoverPolicy {
 
         long ownHopMillis = estimator.computeOwnHopMillis(context.getWorkMillis());
         boolean isSlow = isSlowerThanMost(ownHopMillis) && !uplink.isQueueAtCommonLimit();
-        history.recordTick(context.getTimeMillis(), proposer.isLeader(), isSlow || uplink.isNarrow());
+        history.recordTick(context.getTimeMillis(), proposer.isLeader(), isSlow);
         if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
             slowDiskMillis = 0;
             slowLinkMillis = 0;
@@ -134,13 +134,11 @@ public final class HandoverPolicy {
         long writeAgeMillis = context.getOldestWriteAgeMillis();
         slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
         updateSlowLink();
-        // Under a light load only the leader's bursts find the limit of equal links.
-        boolean isLinkInsufficient = (uplink.isNarrow() && proposer.hasBacklog())
-                // Liars and a few broken links are too few for this.
-                || isPartlyCutOff(context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit());
-        lastingSlowness.update(isSlow || isLinkInsufficient);
+        // Liars and a few broken links are too few for this.
+boolean isCutOff = isPartlyCutOff(context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit());
+        lastingSlowness.update(isSlow || isCutOff);
         lastingMinority.update(isPartlyCutOff(context.getVoterCount() - context.getQuorum()));
-        degraded.update((isSlow && isSlowerThanQuorum(ownHopMillis)) || isLinkInsufficient);
+        degraded.update((isSlow && isSlowerThanQuorum(ownHopMillis)) || isCutOff);
         // Every node writes the same bytes, so leading does not slow a disk, and that cause needs no backoff.
         boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS
                 && Math.max(slowDiskMillis, writeAgeMillis) > Timeouts.MAX_PAUSE_MILLIS;
@@ -151,7 +149,7 @@ public final class HandoverPolicy {
         boolean isDegraded = degraded.isSet()
                 || lastingSlowness.isSet()
                 || lastingMinority.isSet()
-                || uplink.isDownlinkBottleneck()
+                
                 || isLinkDelayed;
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
         // Nor does leading cause a constant delay on a link that is not full, once that has outlasted every queue.

@@ -205,11 +205,6 @@ public final class NetworkEstimator {
         return selectValue((peers.size() + 1) / 2, PeerPath::getNewestRoundTripMillis);
     }
 
-    /** Returns whether half of the quorum's queue shows on more paths than the faulty peers and one narrow link explain. */
-    public boolean isQueueOnMostPaths() {
-        return 2 * selectValue(getMajorityRank(), PeerPath::getQueueMillis)
-                >= selectQuorumValue(PeerPath::getQueueMillis);
-    }
 
     /** Returns the queue of this node's downlink: that on more paths than the faulty peers and one narrow link explain. */
     public long computeInboundQueueMillis() {

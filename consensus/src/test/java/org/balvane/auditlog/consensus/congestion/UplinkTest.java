@@ -37,7 +37,6 @@ class UplinkTest {
     private double linkIdleMillis;
     private int peerPacingRate = Integer.MAX_VALUE;
     private int peerLoopDelayMicros;
-    private int inboundQueueMillis;
     private MemberSet saturatedPeers = MemberSet.EMPTY;
     private long nextHeight = 1;
 
@@ -139,28 +138,7 @@ class UplinkTest {
         assertThat(uplink.getRateTo(1)).isEqualTo(Integer.MAX_VALUE);
     }
 
-    @Test
-    void linkIsNarrowOnlyWhileTheQuorumHasNoSimilarLimit() {
-        saturateLink();
-        assertThat(uplink.isNarrow()).isTrue();
-        assertThat(uplink.getProbeMillis()).isEqualTo(100);
 
-        peerPacingRate = 2 * LINK_RATE;
-        offerLoad(2 * LINK_RATE, 500);
-        assertThat(uplink.isNarrow()).isFalse();
-        assertThat(uplink.getProbeMillis()).isZero();
-    }
-
-    @Test
-    void downlinkOfANarrowLinkIsTheBottleneckOnlyIfItsQueueLasts() {
-        saturateLink();
-
-        inboundQueueMillis = 40;
-        offerLoad(2 * LINK_RATE, 200);
-        assertThat(uplink.isDownlinkBottleneck()).isFalse();
-        offerLoad(2 * LINK_RATE, 500);
-        assertThat(uplink.isDownlinkBottleneck()).isTrue();
-    }
 
     @Test
     void lateTimersDoNotLowerTheSendRate() {
@@ -231,7 +209,7 @@ class UplinkTest {
             receivedBytes[recipient] += message.estimateWireBytes();
             if (message instanceof Heartbeat heartbeat) {
                 int byteCount = receivedBytes[recipient];
-                int returnMillis = DELAY_MILLIS + inboundQueueMillis;
+                int returnMillis = DELAY_MILLIS;
                 node.host.schedule(
                         getLinkQueueMillis() + DELAY_MILLIS + returnMillis,
                         () -> receiveEcho(recipient, heartbeat, byteCount, returnMillis));

@@ -186,7 +186,6 @@ final class SaturationSweepTest {
 
     /** The leader's downlink fills before any follower meets its limit, as it does if only the leader's link narrows. */
     @Test
-    @ExpectedFailure(message = "term-changes")
     void leaderOfFourKeepsItsTermWhenAllLinksNarrow() {
         for (long seed = 33; seed < 49; seed++) {
             SweepResult result =
