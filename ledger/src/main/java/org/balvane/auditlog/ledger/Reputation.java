@@ -94,7 +94,7 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
         return new Reputation(windows, members, policy.withHandover(windows.openWindow()));
     }
 
-    /** A learner has no entry in {@code members} yet, and starts with a full budget. */
+    /** A learner has no entry yet, and starts with a full budget. */
     boolean hasComplaintBudget(int member) {
         return member >= members.size() || members.get(member).complaints().isAvailable(windows.openWindow());
     }

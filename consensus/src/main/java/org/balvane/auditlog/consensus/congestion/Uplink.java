@@ -23,7 +23,6 @@ public final class Uplink {
     /** A paced message waits for a processor when it is created, and again for its timer, and these waits vary. */
     private static final int LOOP_DELAYS_PER_BURST = 3;
 
-
     /** Neither parity nor spare chunks make up for this loss. */
     private static final double OVERFLOW_LOSS_RATE = 0.25;
 
@@ -56,9 +55,6 @@ public final class Uplink {
     private long roundSpareBytes;
 
     private boolean isMostlySpare;
-
-
-
 
     /** The peer whose request is being answered, or -1. */
     private int requester = -1;
@@ -128,7 +124,7 @@ public final class Uplink {
         tickBytes = 0;
         PathSample sample = estimator.findSample(roundStartMillis, now, window.getExcessMillis());
         if (sample != null && now > roundStartMillis) {
-            
+
             // Followers complain about a leader's backlog unless it sends about a third of their rate.
             controller.setCompetitiveRate(isLeading() ? estimator.getPeerRate() / 2 : 0);
             // The next sample must show the effect of a decrease, and not its cause again.
@@ -147,7 +143,7 @@ public final class Uplink {
                     > context.getCommittee().getFaultLimit();
             estimator.setOwnPacingRate(controller.getRate());
         }
-        
+
         // A peer learns this node's height from heartbeats, so they come often enough for it to count as current.
         sendHeartbeats(tree.getBlocks().isEmpty() ? ProgressTracker.MAX_CURRENT_LAG_MILLIS : 2 * Context.TICK_MILLIS);
     }
@@ -221,10 +217,6 @@ public final class Uplink {
         return queue.getByteCount(Priority.CATCH_UP, member) < DeliveryWindow.MIN_BYTES;
     }
 
-
-
-
-
     /** Returns how long a full block should occupy the quorum's links, which are idle while the leader waits for a processor. */
     public long getMinBlockMillis() {
         return Math.min(
@@ -235,8 +227,6 @@ public final class Uplink {
     public long getQuorumRate() {
         return estimator.getQuorumRate();
     }
-
-
 
     private boolean isLeading() {
         return tree.getRoot().getHeader().leader() == context.self;

@@ -164,8 +164,7 @@ public final class BlockSchedule {
         // Chunks from many peers meet in one buffer, so each should take a millisecond, and at most a burst.
         long chunkBytes = Math.max(
                 Math.max(rate, Math.min(rate * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES)),
-                rate * uplink.getMinBlockMillis()
-                        / followerCount);
+                rate * uplink.getMinBlockMillis() / followerCount);
         return dataChunkCount.getAsInt() * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
     }
 
@@ -174,8 +173,8 @@ public final class BlockSchedule {
         int followerCount = countFollowers();
         long rate = uplink.getQuorumRate();
         return Math.max(
-                        Math.min(uplink.getMinBlockMillis(), followerCount * MAX_CHUNK_BYTES / rate),
-                        Math.min(followerCount * Uplink.BURST_MILLIS, followerCount * EFFICIENT_CHUNK_BYTES / rate));
+                Math.min(uplink.getMinBlockMillis(), followerCount * MAX_CHUNK_BYTES / rate),
+                Math.min(followerCount * Uplink.BURST_MILLIS, followerCount * EFFICIENT_CHUNK_BYTES / rate));
     }
 
     /**

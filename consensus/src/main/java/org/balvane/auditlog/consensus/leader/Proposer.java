@@ -75,7 +75,6 @@ public final class Proposer {
                 && context.canVote();
     }
 
-
     public boolean requestHandover(Handover cause) {
         if (isLeader() && !isResigning()) {
             requestedHandover = cause;
@@ -163,8 +162,9 @@ public final class Proposer {
                     schedule.getSendableMillis(cutMillis, parent.getHeader().payload()));
         }
         // Entries wait from the last block of a term to the second of the next, so neither waits for its interval.
-boolean isImmediate = requestedHandover != Handover.NONE || (parent.getHeader().isTermStart() && pool.hasWork());
-if (context.getTimeMillis() < dueMillis && !isImmediate) {
+        boolean isImmediate =
+                requestedHandover != Handover.NONE || (parent.getHeader().isTermStart() && pool.hasWork());
+        if (context.getTimeMillis() < dueMillis && !isImmediate) {
             alarm.setNoLaterThan(dueMillis);
             return;
         }

@@ -199,7 +199,8 @@ public final class InclusionTimers {
 
     /** An item has one turnaround in which the peers offer it to the leader, and one for the last offer. After a failed term, an escalation has only the latter. */
     private void checkDeadline(Timer timer) {
-        if (health.getMillis() - timer.startedMillis >= 2 * timeouts.getTurnaroundMillis(timer.precedingBytes) || (timeouts.getRun().termCount() > 0 && !timer.claim.isRecord())) {
+        if (health.getMillis() - timer.startedMillis >= 2 * timeouts.getTurnaroundMillis(timer.precedingBytes)
+                || (timeouts.getRun().termCount() > 0 && !timer.claim.isRecord())) {
             overdueMillis = Math.max(overdueMillis, timer.waitedMillis);
             hasExpiredTimer |= timer.waitedMillis >= timeouts.getMillis(Deadline.INCLUSION, timer.precedingBytes);
         }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
-import org.balvane.auditlog.consensus.timing.Timeouts;
 import java.util.List;
 import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
@@ -10,6 +9,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.timing.LoadMeter;
+import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Report;
@@ -42,7 +42,7 @@ public final class ComplaintPolicy {
     private final CertifiedHead head;
     private final HealthClock health;
     private final Timeouts timeouts;
-private final LoadMeter loadMeter;
+    private final LoadMeter loadMeter;
     private final Escalator escalator;
     private final InclusionTimers inclusion;
 
@@ -62,14 +62,16 @@ private final LoadMeter loadMeter;
             BlockTree tree,
             CertifiedHead head,
             HealthClock health,
-            Timeouts timeouts, LoadMeter loadMeter, Escalator escalator,
+            Timeouts timeouts,
+            LoadMeter loadMeter,
+            Escalator escalator,
             InclusionTimers inclusion) {
         this.context = context;
         this.tree = tree;
         this.head = head;
         this.health = health;
         this.timeouts = timeouts;
-this.loadMeter = loadMeter;
+        this.loadMeter = loadMeter;
         this.escalator = escalator;
         this.inclusion = inclusion;
     }
@@ -101,8 +103,11 @@ this.loadMeter = loadMeter;
 
     public void tick() {
         long now = context.getTimeMillis();
-        // A node that sees no checkpoint may be the one that is cut off, and the progress timeout covers the other case.
-boolean canJudge = head.isTermEstablished() && health.isRunning() && health.getMillis() - head.getAdvancedHealthMillis() < timeouts.getTurnaroundMillis(0);
+        // A node that sees no checkpoint may be the one that is cut off, and the progress timeout covers the other
+        // case.
+        boolean canJudge = head.isTermEstablished()
+                && health.isRunning()
+                && health.getMillis() - head.getAdvancedHealthMillis() < timeouts.getTurnaroundMillis(0);
         boolean isLate = canJudge && escalator.getOwnExcessMillis() >= 0;
         boolean isNearlyLate = canJudge && escalator.getOwnExcessMillis() >= -NEARLY_LATE_MARGIN_MILLIS;
         if (isNearlyLate) {

@@ -135,7 +135,7 @@ public final class HandoverPolicy {
         slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
         updateSlowLink();
         // Liars and a few broken links are too few for this.
-boolean isCutOff = isPartlyCutOff(context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit());
+        boolean isCutOff = isPartlyCutOff(context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit());
         lastingSlowness.update(isSlow || isCutOff);
         lastingMinority.update(isPartlyCutOff(context.getVoterCount() - context.getQuorum()));
         degraded.update((isSlow && isSlowerThanQuorum(ownHopMillis)) || isCutOff);
@@ -146,11 +146,8 @@ boolean isCutOff = isPartlyCutOff(context.getCommittee().getFaultLimit() + 1 + c
         boolean isLinkDelayed =
                 slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS && isSlowerThanQuorum(slowRoundTripMillis / 2);
 
-        boolean isDegraded = degraded.isSet()
-                || lastingSlowness.isSet()
-                || lastingMinority.isSet()
-                
-                || isLinkDelayed;
+        boolean isDegraded = degraded.isSet() || lastingSlowness.isSet() || lastingMinority.isSet() || isLinkDelayed;
+
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
         // Nor does leading cause a constant delay on a link that is not full, once that has outlasted every queue.
         boolean isLinkFailing = slowLinkMillis > LASTING_MILLIS;

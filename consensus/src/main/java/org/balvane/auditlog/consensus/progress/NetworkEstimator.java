@@ -205,7 +205,6 @@ public final class NetworkEstimator {
         return selectValue((peers.size() + 1) / 2, PeerPath::getNewestRoundTripMillis);
     }
 
-
     /** Returns the queue of this node's downlink: that on more paths than the faulty peers and one narrow link explain. */
     public long computeInboundQueueMillis() {
         return selectValue(getMajorityRank(), PeerPath::getInboundQueueMillis)

@@ -138,8 +138,6 @@ class UplinkTest {
         assertThat(uplink.getRateTo(1)).isEqualTo(Integer.MAX_VALUE);
     }
 
-
-
     @Test
     void lateTimersDoNotLowerTheSendRate() {
         saturateLink();

@@ -1,13 +1,13 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.consensus.message.Forward;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.junit.jupiter.api.Test;
 
@@ -41,27 +41,29 @@ class NewLeaderScenarioTest {
     }
 
     @Test
-void homeNodesSendTheirBundlesBeforeTheyKnowOfTheElection() {
-Settings settings = Scenario.createSettings(7);
-settings.producerCount = 7;
-settings.bundleIntervalMillis = 20;
-Scenario scenario = new Scenario(settings);
-long nextTerm = scenario.getTerm() + 1;
-List<Integer> earlySenders = new ArrayList<>();
-scenario.network.setFilter((sender, _, message) -> {
-if (message instanceof Forward forward && forward.term() == nextTerm && scenario.getStatus(sender).leader() < 0) {
-earlySenders.add(sender);
-}
-return true;
-});
+    void homeNodesSendTheirBundlesBeforeTheyKnowOfTheElection() {
+        Settings settings = Scenario.createSettings(7);
+        settings.producerCount = 7;
+        settings.bundleIntervalMillis = 20;
+        Scenario scenario = new Scenario(settings);
+        long nextTerm = scenario.getTerm() + 1;
+        List<Integer> earlySenders = new ArrayList<>();
+        scenario.network.setFilter((sender, _, message) -> {
+            if (message instanceof Forward forward
+                    && forward.term() == nextTerm
+                    && scenario.getStatus(sender).leader() < 0) {
+                earlySenders.add(sender);
+            }
+            return true;
+        });
 
-scenario.handOver();
-scenario.waitUntil(() -> scenario.getTerm() == nextTerm);
+        scenario.handOver();
+        scenario.waitUntil(() -> scenario.getTerm() == nextTerm);
 
-assertThat(Set.copyOf(earlySenders)).hasSizeGreaterThanOrEqualTo(settings.getQuorum() - 1);
-}
+        assertThat(Set.copyOf(earlySenders)).hasSizeGreaterThanOrEqualTo(settings.getQuorum() - 1);
+    }
 
-/** Peers that have pruned a block do not answer requests for its chunks. */
+    /** Peers that have pruned a block do not answer requests for its chunks. */
     @Test
     void candidateFetchesCommittedBlocksWithoutWaitingForChunkRepair() {
         Settings settings = Scenario.createSettings(7);

@@ -123,16 +123,16 @@ class VotingTrapTest {
                     suspecters.add(sender);
                 }
                 return recipient != follower || message instanceof Status;
-});
-scenario.assertStableFor(2000);
-// A peer whose last votes it missed looks like a straggler, for which it waits longer.
-scenario.waitUntil(() -> suspecters.contains(follower));
+            });
+            scenario.assertStableFor(2000);
+            // A peer whose last votes it missed looks like a straggler, for which it waits longer.
+            scenario.waitUntil(() -> suspecters.contains(follower));
             scenario.network.setFilter(null);
             scenario.assertStableFor(3000);
         }
 
         assertThat(suspecters).hasSize(3);
-assertThat(scenario.getTerm()).isOne();
+        assertThat(scenario.getTerm()).isOne();
     }
 
     @Test
