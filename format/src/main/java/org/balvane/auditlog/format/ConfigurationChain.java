@@ -156,6 +156,16 @@ public final class ConfigurationChain {
         }
     }
 
+    /** Returns how many of the first {@code treeSize} leaves under a checkpoint of {@code epoch} every later restart of {@code shard} certainly keeps. */
+    public long computeRetainedSize(int shard, int epoch, long treeSize) {
+        return recoveries.stream()
+                .filter(recovery -> recovery.epoch() > epoch)
+                .flatMap(recovery -> recovery.extension().recoveryPoints().stream())
+                .filter(point -> point.shard() == shard)
+                .mapToLong(RecoveryPoint::certifiedSize)
+                .reduce(treeSize, Math::min);
+    }
+
     public Hash getGenesisHash() {
         return genesisHash;
     }
