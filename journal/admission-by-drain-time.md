@@ -7,7 +7,10 @@
 In the client. The send window and the forwarder already hold only about a second each. The rest waited unsigned in a buffer of 16 MiB, whose size had nothing to do with the rate:
 at a fair share of 770 entries a second it is 17 s.
 
-SLOWHOME
+The slow machine's backlog was **not reproduced,** so its cause is only argued. The forwarder's window is its initial size plus one period of its rate, and opens at its own node's checkpoints. If those take a time L
+above the period, the rate converges to the initial size over L minus the period. The client's window then follows, and it never left such a node, which kept giving receipts. Now it asks the standby for its checkpoint, and its own
+node 300 ms later, and leaves if that is still behind twice in a row. With one of seven nodes stopped for 95 ms of every 100, at 5,000 entries a second, that node's member had a p99 of 1,060 ms and a slowest append of 1,228 on 71dec37a, and 354 and 505 ms
+now. That is one run each, with all other changes since.
 
 ## Options
 
@@ -25,7 +28,13 @@ asked to wait longer, so a program that calls the blocking `append` still loses 
 
 Seven nodes whose links share 500 Mbit/s, on 4 shared cores; 12,000 a second offered for 20 s.
 
-LINK
+| Build | Saved a second | The busiest member |
+|---|---|---|
+| 71dec37a | 5,144 | p50 26 s |
+| The limit alone | 5,111 | 81% refused; the time was not recorded |
+| With the rules below, beside more other work | 4,858 | 82% refused. The slowest receipt or refusal of any member took 2.9 s |
+
+A run through the gateway was inconclusive: its 2,048 HTTP connections crossed the limited link too, and it saved 533 a second.
 
 45 nodes on 23 cores, beside other work at a load average of 70 to 137, one run each:
 
