@@ -42,7 +42,9 @@ the other and beside a build, gave 136 and 375 ms. The log of 50 million had 48 
 With 45 writers the index takes 13.6 bytes for each entry, which raises coded history from 3.31 to 3.91 bytes per entry byte.
 
 The first indexer took 11 to 19% of a node's processor time at 12,500 entries a second. It copied each plaintext entry into a string, polled so rarely that the blocks had left the cache, used a regular expression and three hash maps
-for each entry, and wrote nine rows for each member into every run. CPU_RESULT
+for each entry, and wrote nine rows for each member into every run. Without those, 45 nodes with plaintext entries of 1 KB spend 18 to 22 ms a second in it, 6 to 7% of a node, and twice that in their first 30 s. That misses
+the goal of 5%. In a warm loop an entry costs 0.25 µs to classify and hash, 0.2 to write, 0.15 to merge, and 0.3 to 0.4 to search its text for an event, which sealed entries do not need. Runs of 4,096 entries would
+save most of the writing and merging, but quadruple the tail that each lookup scans; they were not tried.
 
 ## What is left, in order
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -107,8 +108,10 @@ final class RunStore {
     /** Lists the runs that no other contains, in log order. */
     synchronized List<RunFile> listOutermost() {
         List<RunFile> files = new ArrayList<>();
-        for (StoredRun run : runs.values()) {
-            addIfDisjoint(files, run.file());
+        for (Map.Entry<RunId, StoredRun> next = runs.firstEntry();
+                next != null;
+                next = runs.higherEntry(RunId.findEnclosing(0, next.getKey().getEndIndex() - 1))) {
+            files.add(next.getValue().file());
         }
         return files;
     }

@@ -88,7 +88,7 @@ public enum EntryClass {
 
     /** Returns 0 only if none of 8 bytes from {@code offset} on is an 'A' or a backslash before a 'u'. Both have 0x40 under the mask 0xe2. */
     private static long findPairs(byte[] array, int offset) {
-        long word = (((long) WORDS.get(array, offset) & (ONES * 0xe2)) ^ (ONES * 0x40))
+        long word = (((long) WORDS.get(array, offset) & 0xe2e2e2e2e2e2e2e2L) ^ (ONES * 0x40))
                 | ((long) WORDS.get(array, offset + 1) ^ (ONES * 'u'));
         return (word - ONES) & ~word & (ONES << 7);
     }

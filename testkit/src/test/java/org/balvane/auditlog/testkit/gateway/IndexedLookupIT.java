@@ -181,14 +181,15 @@ final class IndexedLookupIT {
         List<NodeId> ownNodes = cluster.selectNodes(node -> node.member() == 0);
 
         cluster.stop(ownNodes);
-        assertScannedMatches(query, expected);
+        assertScannedMatches(query, expected, 0);
 
         // Each file is consistent in itself, but is of the other shard.
         Files.move(getIndexDirectory(0), root.resolve("swapped"));
         Files.move(getIndexDirectory(1), getIndexDirectory(0));
         Files.move(root.resolve("swapped"), getIndexDirectory(1));
         startNodes(ownNodes);
-        assertScannedMatches(query, expected);
+        // The node of the longer shard builds the few runs that the other lacked.
+        assertScannedMatches(query, expected, 4096);
 
         cluster.stop(ownNodes);
         for (int shard = 0; shard < 2; shard++) {
@@ -243,11 +244,12 @@ final class IndexedLookupIT {
         return result;
     }
 
-    private static void assertScannedMatches(LookupQuery query, List<String> expected) throws Exception {
+    private static void assertScannedMatches(LookupQuery query, List<String> expected, long maxIndexedCount)
+            throws Exception {
         Result result = findMatches(query);
         assertThat(result.matches()).isEqualTo(expected);
         assertThat(result.verdict().isComplete()).isTrue();
-        assertThat(result.countIndexed()).isZero();
+        assertThat(result.countIndexed()).isLessThanOrEqualTo(maxIndexedCount);
     }
 
     private static Result findMatches(LookupQuery query) throws Exception {
