@@ -29,6 +29,11 @@ Only the last was built. The others were rejected on paper.
 
 Reads append an access entry, which would have made a read at the standby a takeover. In a pair those go to the gateway's own source stream.
 
+## Result
+
+Four nodes in each of two shards on four busy cores, and eight callers with keyed batches of 50, at 5,300 records a second. After the primary was killed, the standby gave its first receipt in 0.37 s and its eighth in 0.64 s.
+The log held exactly the 200,250 records that were sent. That is one run; a takeover in a wide area or at the peak rate was not measured.
+
 ## Left
 
 1. Following reads whole pages. A page with only one producer's entries would cut the standby's traffic to its member's share.
