@@ -34,7 +34,10 @@ public final class ComplaintPolicy {
     /** A complaint that the log holds counts as a late bundle for this long, which is a few scoring windows. */
     private static final long LOGGED_COMPLAINT_MILLIS = 10_000;
 
-    /** After this long without a late bundle, earlier handovers say nothing about the next delay. */
+    /** A new leader gets this long to drain the backlog that it inherits. */
+private static final long NEW_LEADER_MILLIS = 2000;
+
+/** After this long without a late bundle, earlier handovers say nothing about the next delay. */
     private static final long RELIEF_MILLIS = 60_000;
 
     private final Context context;
@@ -53,7 +56,8 @@ public final class ComplaintPolicy {
     /** The forced handovers since this node's bundles became late. If several did not help, the cause is probably an overload that it cannot see. */
     private int futileHandoverCount;
 
-    private long lateMillis = Context.NEVER;
+    private long termStartMillis;
+private long lateMillis = Context.NEVER;
     private long loggedComplaintMillis = Context.NEVER;
     private boolean isComplaining;
 
@@ -82,6 +86,7 @@ public final class ComplaintPolicy {
 
     public void onTermChange(Handover handover) {
         isComplaining = false;
+termStartMillis = context.getTimeMillis();
         // A leader can renew its term or hand over to an accomplice at will.
         if (handover == Handover.VERDICT) {
             futileHandoverCount++;
@@ -105,7 +110,7 @@ public final class ComplaintPolicy {
         long now = context.getTimeMillis();
         // A node that sees no checkpoint may be the one that is cut off, and the progress timeout covers the other
         // case.
-        boolean canJudge = head.isTermEstablished()
+        boolean canJudge = head.isTermEstablished() && now - termStartMillis >= NEW_LEADER_MILLIS
                 && health.isRunning()
                 && health.getMillis() - head.getAdvancedHealthMillis() < timeouts.getTurnaroundMillis(0);
         boolean isLate = canJudge && escalator.getOwnExcessMillis() >= 0;
