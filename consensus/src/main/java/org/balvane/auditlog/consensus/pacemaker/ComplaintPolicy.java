@@ -35,9 +35,9 @@ public final class ComplaintPolicy {
     private static final long LOGGED_COMPLAINT_MILLIS = 10_000;
 
     /** A new leader gets this long to drain the backlog that it inherits. */
-private static final long NEW_LEADER_MILLIS = 2000;
+    private static final long NEW_LEADER_MILLIS = 2000;
 
-/** After this long without a late bundle, earlier handovers say nothing about the next delay. */
+    /** After this long without a late bundle, earlier handovers say nothing about the next delay. */
     private static final long RELIEF_MILLIS = 60_000;
 
     private final Context context;
@@ -57,7 +57,7 @@ private static final long NEW_LEADER_MILLIS = 2000;
     private int futileHandoverCount;
 
     private long termStartMillis;
-private long lateMillis = Context.NEVER;
+    private long lateMillis = Context.NEVER;
     private long loggedComplaintMillis = Context.NEVER;
     private boolean isComplaining;
 
@@ -86,7 +86,7 @@ private long lateMillis = Context.NEVER;
 
     public void onTermChange(Handover handover) {
         isComplaining = false;
-termStartMillis = context.getTimeMillis();
+        termStartMillis = context.getTimeMillis();
         // A leader can renew its term or hand over to an accomplice at will.
         if (handover == Handover.VERDICT) {
             futileHandoverCount++;
@@ -110,7 +110,8 @@ termStartMillis = context.getTimeMillis();
         long now = context.getTimeMillis();
         // A node that sees no checkpoint may be the one that is cut off, and the progress timeout covers the other
         // case.
-        boolean canJudge = head.isTermEstablished() && now - termStartMillis >= NEW_LEADER_MILLIS
+        boolean canJudge = head.isTermEstablished()
+                && now - termStartMillis >= NEW_LEADER_MILLIS
                 && health.isRunning()
                 && health.getMillis() - head.getAdvancedHealthMillis() < timeouts.getTurnaroundMillis(0);
         boolean isLate = canJudge && escalator.getOwnExcessMillis() >= 0;

@@ -98,42 +98,44 @@ class ComplaintScenarioTest {
     }
 
     /** The three members have twelve complaints. */
-@Test
-void membersStopComplainingAfterFourHandoversThatDidNotHelp() {
-Settings settings = Scenario.createSettings(16);
-settings.producerCount = 0;
-settings.properties.remove(Property.P8_QUORUM_RESUMES);
-Simulation simulation = new Simulation(settings);
-SimulatedShard shard = simulation.getShards().getFirst();
-MemberSet slow = MemberSet.ofAll(16).subtract(shard.getNextCandidates(13));
-slow.forEach(member -> shard.getWorkload().addProducer(member, 40));
-Scenario scenario = new Scenario(simulation);
+    @Test
+    void membersStopComplainingAfterFourHandoversThatDidNotHelp() {
+        Settings settings = Scenario.createSettings(16);
+        settings.producerCount = 0;
+        settings.properties.remove(Property.P8_QUORUM_RESUMES);
+        Simulation simulation = new Simulation(settings);
+        SimulatedShard shard = simulation.getShards().getFirst();
+        MemberSet slow = MemberSet.ofAll(16).subtract(shard.getNextCandidates(13));
+        slow.forEach(member -> shard.getWorkload().addProducer(member, 40));
+        Scenario scenario = new Scenario(simulation);
 
-scenario.network.setFilter((sender, _, message) -> !(message instanceof Forward) || !slow.contains(sender));
+        scenario.network.setFilter((sender, _, message) -> !(message instanceof Forward) || !slow.contains(sender));
 
-assertThat(scenario.assertNoElectionFor(30_000)).isEqualTo(ComplaintBudget.CAPACITY);
-}
+        assertThat(scenario.assertNoElectionFor(30_000)).isEqualTo(ComplaintBudget.CAPACITY);
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void busyHomeNodeThatFallsFifteenSecondsBehindEndsNoTerm(boolean hasSlowDisk) {
-Scenario scenario = Scenario.start(7);
-int home = scenario.getFollower();
-scenario.shard.getWorkload().addProducer(home, 10);
-scenario.runFor(3000);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void busyHomeNodeThatFallsFifteenSecondsBehindEndsNoTerm(boolean hasSlowDisk) {
+        Scenario scenario = Scenario.start(7);
+        int home = scenario.getFollower();
+        scenario.shard.getWorkload().addProducer(home, 10);
+        scenario.runFor(3000);
 
-scenario.shard.getNode(home).setExtraSyncMillis(hasSlowDisk ? 15_000 : 0);
-scenario.network.setFilter((sender, recipient, message) -> {
-if (!hasSlowDisk && recipient == home) {
-scenario.simulation.getLoop().schedule(15_000, () -> scenario.shard.getNode(home).receive(sender, message));
-}
-return hasSlowDisk || recipient != home;
-});
+        scenario.shard.getNode(home).setExtraSyncMillis(hasSlowDisk ? 15_000 : 0);
+        scenario.network.setFilter((sender, recipient, message) -> {
+            if (!hasSlowDisk && recipient == home) {
+                scenario.simulation
+                        .getLoop()
+                        .schedule(15_000, () -> scenario.shard.getNode(home).receive(sender, message));
+            }
+            return hasSlowDisk || recipient != home;
+        });
 
-scenario.assertStableFor(25_000);
-}
+        scenario.assertStableFor(25_000);
+    }
 
-/** A block takes only 16 producers of one member, so the last of them waits for seconds under any leader. */
+    /** A block takes only 16 producers of one member, so the last of them waits for seconds under any leader. */
     @Test
     void memberWithAThousandProducersEndsNoTerm() {
         Settings settings = Scenario.createSettings(4);
