@@ -44,3 +44,18 @@ Each rule was removed alone from 35 random cases of 4 to 10 members on 25 to 200
 | The leader estimates the queue in its TCP sockets from late blocks | Two cases changed, by noise | Deleted |
 | It repeats chunks after heavy loss, and is asked last for slow repairs (removed together) | Two handovers became elections | Kept |
 | Blocks are coded at the onset of a load | One handover became an election; some throughputs rose | Kept |
+
+## Shares of a common link, and stragglers
+
+| Problem | Change | Result |
+|---|---|---|
+| Liars that flood requests lag, so `k` falls, and the leader still counted them as recipients of the longer chunks | It counts only the peers that get chunks | They leave 70% of a saturated shard instead of 60%, the mean of eight seeds |
+| One of three shards on a link lost its share at the onset, and regained it in steps of 40 bytes per ms | A step is at least 60 | 10 of 10 seeds keep the light members' p99, against 7. Half again as large a step everywhere did the same, but tripled the drops with 25 members |
+| A narrow follower that the quorum does not need got time only once it lagged by 250 ms | It gets a quarter of the link's time from a lag of 50 ms | 7 of 8 seeds against 6, which is within the noise |
+
+Sending chunks of up to 16 ms as datagrams ended the starved TCP streams, but lowered every seed to 66 to 76% of the capacity.
+
+## Left, in order
+
+1. A follower that the quorum does not need still falls behind for seconds in about one seed of eight. It could fetch its gap in paced datagrams.
+2. Ten narrow members were not run as real processes.

@@ -32,6 +32,9 @@ public final class CongestionController {
     /** A node may always send this many packets per round trip, as a few new TCP connections would. */
     private static final int MIN_WINDOW_PACKET_COUNT = 32;
 
+    /** Two packets per tick. With smaller steps, a shard that lost its share of a common link needs over 10 s to regain it. */
+    private static final double MIN_STEP = 2.0 * Message.PACKET_BYTES / Context.TICK_MILLIS;
+
     /** After this many rounds without congestion, the known capacity is out of date. */
     private static final int MEMORY_ROUND_COUNT = 32;
 
@@ -235,7 +238,7 @@ public final class CongestionController {
 
     /** The smaller of two senders on one link takes the relatively larger step, so their rates converge. */
     private double computeSmallStep(double packetRate) {
-        return Math.sqrt(rate * packetRate) / 3;
+        return Math.max(MIN_STEP, Math.sqrt(rate * packetRate) / 3);
     }
 
     private void increaseRate(PathSample sample, double testedRate, double packetRate) {

@@ -114,7 +114,7 @@ public final class BlockSchedule {
 
     /**
      * Returns when the quorum's links are free of the {@code previous} block, which was cut at {@code cutMillis}. Peers that
-     * lag or are congested get a fifth of the time, and repairs up to half, which bounds what faulty peers can take from limited links.
+     * lag or are congested get a quarter of the time, and repairs up to half, which bounds what faulty peers can take from limited links.
      */
     long getSendableMillis(long cutMillis, PayloadDescriptor previous) {
         // Each follower receives a chunk from every other node.
@@ -123,11 +123,11 @@ public final class BlockSchedule {
                 / uplink.getQuorumRate();
         long pacedMillis = cutMillis + previous.length() / window.getPacingRate();
         long now = context.getTimeMillis();
-        boolean hasStraggler = sendMillis > 0 && (!getStragglers().isEmpty() || uplink.isAnyPathCongested());
+        boolean hasStraggler = sendMillis > 0 && (isAnyPeerBehind() || uplink.isAnyPathCongested());
         long liveMillis = now + uplink.getBacklogMillis(Priority.LIVE);
         long freeMillis = Math.clamp(
                 liveMillis + uplink.getBacklogMillis(Priority.REPAIR),
-                cutMillis + sendMillis + (hasStraggler ? sendMillis / 4 : 0),
+                cutMillis + sendMillis + (hasStraggler ? sendMillis / 3 : 0),
                 cutMillis + 2 * sendMillis);
         // Followers would take a longer gap for a failure.
         return Math.max(
@@ -188,14 +188,20 @@ public final class BlockSchedule {
 
     /** Returns the peers with which each node exchanges chunks. */
     private int countFollowers() {
+        MemberSet excluded = progress.getPeers(PeerState.LAGGING)
+                .filter(uplink::isPathCongested)
+                .union(progress.getPeers(PeerState.CATCHING_UP))
+                .union(progress.getPeers(PeerState.UNREACHABLE));
         return Math.max(
                 context.getQuorum() - 1,
-                context.getOtherVoters().size()
-                        - progress.getPeers(PeerState.UNREACHABLE).size());
+                context.getOtherVoters().subtract(excluded).size());
     }
 
-    private MemberSet getStragglers() {
-        return progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
+    /** A peer that is a tick behind on a saturated link would otherwise lag before it got any time. */
+    private boolean isAnyPeerBehind() {
+        return !progress.getReachable()
+                .filter(member -> progress.getLagMillis(member) > Context.TICK_MILLIS)
+                .isEmpty();
     }
 
     /** No later block can commit before it, so new ones would only delay its repair. */

@@ -54,13 +54,14 @@ final class SaturationSweepTest {
     @Test
     @ExpectedFailure(message = "Expecting empty but was: \\[\"(light-p99|throughput)\"]")
     void fourMembersOnShallowQueuesKeepTheLightP99AndTheThroughput() {
-        LongStream.of(2, 4).forEach(seed -> assertEveryCriterion(createShallowQueueCase(seed)));
+        LongStream.concat(LongStream.of(2), LongStream.rangeClosed(4, 48))
+                .forEach(seed -> assertNoFailure(createShallowQueueCase(seed)));
     }
 
     @Test
     @ExpectedFailure(message = "light-p99")
     void fourMembersOnLongLossyLinksKeepTheLightP99() {
-        for (long seed : new long[] {2, 3, 4, 6}) {
+        for (long seed = 2; seed <= 24; seed++) {
             assertThat(SweepRun.runCase(
                                     new SweepCase(Variant.NARROW, 4, 50, 300, 5, 250, 1.5, 1, seed), new RunOptions())
                             .findFailures())
@@ -71,13 +72,15 @@ final class SaturationSweepTest {
     @Test
     @ExpectedFailure(message = "light-p99")
     void lightMemberBehindADeepQueueOfATcpFlowKeepsItsP99() {
-        assertNoFailure(new SweepCase(Variant.TCP, 5, 150, 1, 1, 1000, 0.5, 2, 31));
+        LongStream.rangeClosed(31, 54)
+                .forEach(seed -> assertNoFailure(new SweepCase(Variant.TCP, 5, 150, 1, 1, 1000, 0.5, 2, seed)));
     }
 
     @Test
     @ExpectedFailure(message = "light-p99")
     void narrowFollowersThatNoQuorumNeedsKeepTheirP99() {
-        assertNoFailure(new SweepCase(Variant.FOLLOWERS, 7, 50, 70, 0.1, 50, 1.2, 1, 17));
+        LongStream.rangeClosed(17, 48)
+                .forEach(seed -> assertNoFailure(new SweepCase(Variant.FOLLOWERS, 7, 50, 70, 0.1, 50, 1.2, 1, seed)));
     }
 
     @Test
