@@ -27,9 +27,19 @@ A node with a lost disk recovers only from `q` intact ones, so more than `n - q`
 In the simulator on `wan`, with half of the disks lost and exactly a quorum restarted, the first new receipt came after 0.8 to 1.3 s with 4 members, 1.3 to 1.4 s with 7, 1.7 s with 16 and 2.2 s with 45 (`DisasterScenarioTest`).
 `DisasterRecoveryIT` runs the runbook on real processes, for two lost disks of 4, and for all four with an archive.
 
+## Producers that are ahead of the log
+
+The first version left clients out. A tester found that a gateway with lost entries never appended to the shard again, because nodes hold a sequence that begins after a gap.
+Its store would also have answered a retry of a lost record with a dead receipt, or with that of the entry that reused the index.
+
+| Option | Verdict |
+|---|---|
+| Restart clients, and give the gateway a new data directory | Loses what it spooled during the outage |
+| Nodes answer a gap with a conflict | A lagging node cannot tell a gap from its own lag |
+| The client asks `f + 1` current nodes for its sequence's end, only in a shard that has had a recovery; the gateway removes lost receipts at its start | Chosen. A liar that replays the lost bundles in that moment can cause duplicates |
+
 ## Left to do, in order
 
 1. Record the coded ranges that cannot be rebuilt in the configuration, and let custody certificates and changes of the members skip them.
 2. A report can name a lock whose block its member withholds. Let a report carry the blocks above its checkpoint.
-3. A producer whose entries were lost is ahead of the log, and waits until its process restarts (tried by hand with a gateway and no spooled entries). Let the client notice the recovery point.
-4. No model covers the restart.
+3. No model covers the restart.

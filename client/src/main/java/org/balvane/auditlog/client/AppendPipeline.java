@@ -72,6 +72,7 @@ final class AppendPipeline {
     private final StallDetector stallDetector;
     private final Hedger hedger;
     private final LagDetector lagDetector;
+    private final LossDetector lossDetector;
     private final WarmupQuery warmup;
     private @Nullable SignedSequence sequence;
     private @Nullable CompletableFuture<ProducerState> stateQuery;
@@ -105,6 +106,7 @@ final class AppendPipeline {
         this.hedger = new Hedger(shard, link, window);
         this.warmup = new WarmupQuery(shard);
         this.lagDetector = new LagDetector(shard, link);
+        this.lossDetector = new LossDetector(shard, producer);
         if (start != null) {
             startSequence(start);
         }
@@ -351,7 +353,7 @@ final class AppendPipeline {
             link.failOver(NodeSelector.Failure.classify(e), e);
         }
         if (sequence != null && sequence.isSuperseded()) {
-            handleConflict(sequence);
+            handleConflict(sequence, "the log holds another entry");
         }
         sendBundles();
     }
@@ -408,7 +410,7 @@ final class AppendPipeline {
         }
     }
 
-    private void handleConflict(SignedSequence superseded) {
+    private void handleConflict(SignedSequence superseded, String cause) {
         for (PendingEntry pending : superseded.listUnsaved().reversed()) {
             if (pending.future.isCompletedExceptionally() && automatic) {
                 releaseBuffer(pending);
@@ -429,7 +431,7 @@ final class AppendPipeline {
         } else if (!automatic) {
             stop(
                     Reason.CONFLICT,
-                    "the log holds another entry of producer " + producer + " at or before sequence "
+                    cause + " of producer " + producer + " at or before sequence "
                             + superseded.getFirstUnsavedSequence());
         }
     }
@@ -444,6 +446,14 @@ final class AppendPipeline {
         if (automatic) {
             expireEntries(now - shard.getTimeoutMillis());
             refuseLateEntries();
+        }
+        SignedSequence checked = sequence;
+        if (checked != null) {
+            lossDetector.checkSequence(checked, () -> {
+                if (checked.equals(sequence)) {
+                    handleConflict(checked, "a disaster recovery has lost an entry");
+                }
+            });
         }
         lagDetector.checkLag(window.getWaitedMillis());
         warmup.queryNode(link.getConnection(), window.getWaitedMillis());

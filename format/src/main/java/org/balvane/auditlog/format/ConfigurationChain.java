@@ -158,12 +158,23 @@ public final class ConfigurationChain {
 
     /** Returns how many of the first {@code treeSize} leaves under a checkpoint of {@code epoch} every later restart of {@code shard} certainly keeps. */
     public long computeRetainedSize(int shard, int epoch, long treeSize) {
+        return findLaterRecoveryPoints(shard, epoch)
+                .mapToLong(RecoveryPoint::certifiedSize)
+                .reduce(treeSize, Math::min);
+    }
+
+    /** Returns the greatest height of {@code epoch} that later disaster recoveries keep, or {@link Long#MAX_VALUE} if there is none. */
+    public long computeRetainedHeight(int shard, int epoch) {
+        return findLaterRecoveryPoints(shard, epoch)
+                .mapToLong(point -> point.block().height())
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    private Stream<RecoveryPoint> findLaterRecoveryPoints(int shard, int epoch) {
         return recoveries.stream()
                 .filter(recovery -> recovery.epoch() > epoch)
                 .flatMap(recovery -> recovery.extension().recoveryPoints().stream())
-                .filter(point -> point.shard() == shard)
-                .mapToLong(RecoveryPoint::certifiedSize)
-                .reduce(treeSize, Math::min);
+                .filter(point -> point.shard() == shard);
     }
 
     public Hash getGenesisHash() {

@@ -34,6 +34,7 @@ import org.balvane.auditlog.gateway.source.Sources;
 import org.balvane.auditlog.gateway.store.ContinuityCheck;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
+import org.balvane.auditlog.gateway.store.LostReceipts;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.RetryScope;
 import org.balvane.auditlog.gateway.store.Spool;
@@ -85,6 +86,9 @@ public final class Gateway {
         StoredConfigurations configurations = new StoredConfigurations(
                 files.getDataDirectory().resolve("configurations"), List.of(client, spoolClient));
         ReceiptStore receipts = new ReceiptStore(database, configurations, supervisor);
+        LostReceipts lostReceipts = new LostReceipts(database, receipts, configurations);
+        lostReceipts.moveToFile(files.getDataDirectory());
+        supervisor.start("lost-receipts", lostReceipts::checkForever);
         int shardCount = client.getShardCount();
         ProducerStream requestStream = spoolClient.lockStream(settings.stream());
         ProducerStream sourceStream = spoolClient.lockStream(settings.getSourceStream());

@@ -26,6 +26,15 @@ final class PositionReader {
      * @throws ReceiptUnavailable if it has expired
      */
     Receipt readReceipt(Position position) {
+        Receipt receipt = findReceipt(position);
+        if (receipt == null) {
+            throw ReceiptUnavailable.createExpired();
+        }
+        return receipt;
+    }
+
+    @Nullable
+    Receipt findReceipt(Position position) {
         int shard = position.shard();
         Long index = findIndex(indexRows.get(shard), position);
         if (index == null) {
@@ -34,16 +43,13 @@ final class PositionReader {
                     position);
         }
         if (index == null) {
-            throw ReceiptUnavailable.createExpired();
+            return null;
         }
         Receipt receipt = ReceiptStore.selectReceipt(receiptRows.getOrDefault(shard, List.of()), index);
         if (receipt == null) {
             List<Receipt> row = receipts.findRow(shard, index);
             receiptRows.put(shard, row);
             receipt = ReceiptStore.selectReceipt(row, index);
-        }
-        if (receipt == null) {
-            throw ReceiptUnavailable.createExpired();
         }
         return receipt;
     }

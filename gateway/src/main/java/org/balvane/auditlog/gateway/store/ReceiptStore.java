@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -15,11 +16,15 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.balvane.auditlog.gateway.store.Database.Table;
@@ -28,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The receipt of every entry that this gateway has appended, until {@link StoreExpiry} deletes it. Receipts share their checkpoints. Thread-safe. */
 public final class ReceiptStore {
     private static final int WRITER_COUNT = 4;
+    private static final int MAX_CACHED_CHECKPOINT_COUNT = 1024;
     /** The receipts of one checkpoint arrive within about this time, and should share a sync. */
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(1);
 
@@ -43,6 +49,7 @@ public final class ReceiptStore {
     private final Map<Integer, CertifiedCheckpoint> lastCheckpoints = new ConcurrentHashMap<>();
 
     private final LongAdder storedCount = new LongAdder();
+    private volatile int checkedEpoch;
 
     public ReceiptStore(Database database, StoredConfigurations configurations, Supervisor supervisor) {
         this.configurations = configurations;
@@ -127,6 +134,63 @@ public final class ReceiptStore {
         database.deleteRange(Table.CHECKPOINTS, encodeKey(shard, 0), encodeKey(shard, endHeight[0]));
     }
 
+    /** Returns whether a disaster recovery has restarted the shard from below {@code certified}. */
+    boolean isLost(CertifiedCheckpoint certified) {
+        Checkpoint checkpoint = certified.checkpoint();
+        return checkpoint.height()
+                > configurations
+                        .getChain()
+                        .computeRetainedHeight(checkpoint.origin().shard(), checkpoint.epoch());
+    }
+
+    List<Integer> findShardsWithLostReceipts() {
+        return IntStream.range(0, configurations.getChain().getNewest().shardCount())
+                .filter(shard -> Stream.ofNullable(findLastCheckpoint(shard)).anyMatch(this::isLost))
+                .boxed()
+                .toList();
+    }
+
+    /** Fails if {@link LostReceipts} has work, which it can do only at a start. */
+    void requireNoLostReceipts() {
+        int epoch = configurations.getChain().getEpoch();
+        if (epoch > checkedEpoch) {
+            configurations.saveNewEpochs();
+            List<Integer> shards = findShardsWithLostReceipts();
+            if (!shards.isEmpty()) {
+                throw new FormatException("a disaster recovery of shards " + shards
+                        + " has lost entries of this gateway; start it again, and it sets their receipts aside");
+            }
+            checkedEpoch = epoch;
+        }
+    }
+
+    void scanLostRows(int shard, Consumer<List<Receipt>> visitor) {
+        scanRows(shard, 0, row -> {
+            if (isLost(row.getLast().certified())) {
+                visitor.accept(row);
+            }
+            return true;
+        });
+    }
+
+    /** Deletes the checkpoints last, and in one write, because {@link #findShardsWithLostReceipts} reads them. */
+    void deleteLostReceipts(int shard) {
+        scanLostRows(
+                shard,
+                row -> database.write(batch -> batch.delete(
+                        Table.RECEIPTS, encodeKey(shard, row.getLast().index()))));
+        Checkpoint last = Objects.requireNonNull(findLastCheckpoint(shard)).checkpoint();
+        long retainedHeight = configurations.getChain().computeRetainedHeight(shard, last.epoch());
+        database.deleteRange(Table.CHECKPOINTS, encodeKey(shard, retainedHeight + 1), encodeKey(shard, Long.MAX_VALUE));
+    }
+
+    private @Nullable CertifiedCheckpoint findLastCheckpoint(int shard) {
+        Database.Row row = database.findFloor(Table.CHECKPOINTS, encodeKey(shard, Long.MAX_VALUE));
+        return row == null || decodeNumber(shard, row.key()) < 0
+                ? null
+                : Decoder.decode(row.value(), CertifiedCheckpoint::readFrom);
+    }
+
     /** Returns whether a row after {@code row} may have {@code index}, since the rows of several producers can interleave. */
     private static boolean mayPrecede(List<Receipt> row, long index) {
         return row.getLast().index() - index < ReceiptRow.MAX_INDEX_SPAN;
@@ -137,6 +201,9 @@ public final class ReceiptStore {
         Map<Long, CertifiedCheckpoint> checkpoints = new HashMap<>();
         database.scan(Table.RECEIPTS, encodeKey(shard, firstIndex), (key, value) -> {
             long lastIndex = decodeNumber(shard, key);
+            if (checkpoints.size() > MAX_CACHED_CHECKPOINT_COUNT) {
+                checkpoints.clear();
+            }
             return lastIndex >= 0
                     && visitor.test(ReceiptRow.decodeReceipts(
                             lastIndex,
@@ -149,6 +216,7 @@ public final class ReceiptStore {
         List<Receipt> receipts =
                 items.stream().map(item -> item.receipt().get()).toList();
         configurations.saveNewEpochs();
+        requireNoLostReceipts();
         database.write(batch -> {
             Map<Integer, List<Receipt>> rowsByShard = new HashMap<>();
             for (Receipt receipt : receipts) {

@@ -107,6 +107,11 @@ public final class StoreExpiry {
         });
     }
 
+    /** A mark's indexes are meaningless once a shard reuses them. Without marks, the retention starts again. */
+    static void discardMarks(Database database) {
+        database.write(batch -> batch.delete(Table.DEFAULT, MARKS_KEY));
+    }
+
     /** Deletes the keys first, so that a crash leaves none without its receipts. */
     private void deleteUpTo(Mark mark) {
         List<Bytes> keys = new ArrayList<>();

@@ -1,0 +1,65 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.RecoveryRunbook;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway whose shard restarts from an archive that lacks its last entry. */
+final class GatewayDisasterIT {
+    @TempDir
+    private Path root;
+
+    @Test
+    void deliversItsSpoolAndAppendsARetriedLostRecordAgain() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+                GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 8").start()) {
+            Path genesis = cluster.getDirectory().getGenesisFile();
+            MemberDirectory member = cluster.getDirectory().getMember(0);
+            Path archive = root.resolve("archive");
+            String archivedReceipt = waitForReceipt(gateway, "archived");
+            Auditlog.runSuccessfully("archive", "--genesis", genesis, "--archive", archive, member.getDataDirectory(0));
+            String lostReceipt = waitForReceipt(gateway, "lost");
+            RecoveryRunbook runbook = new RecoveryRunbook(cluster, root);
+            runbook.loseDisks(0, 1, 2, 3);
+            assertThat(postRecord(gateway, "spooled").statusCode()).isEqualTo(503);
+            runbook.runOnNode(2, "import", archive).expectExitCode(0);
+
+            runbook.restartShard(2);
+            GatewayProcess.waitUntil(
+                    "the gateway exits", () -> gateway.readLog().contains("start it again"));
+            gateway.kill();
+            gateway.start();
+
+            waitForReceipt(gateway, "spooled");
+            assertThat(waitForReceipt(gateway, "archived")).isEqualTo(archivedReceipt);
+            assertThat(waitForReceipt(gateway, "lost")).isNotEqualTo(lostReceipt);
+            assertThat(gateway.readOwnEntries("key")).containsExactly("archived", "spooled", "lost");
+            GatewayProcess.waitUntil(
+                    "the gap entry is saved",
+                    () -> gateway.readGapCauses("gateway").contains("store_lost"));
+            Path dataDirectory = gateway.getSettingsFile()
+                    .resolveSibling(gateway.readSettings().dataDirectory());
+            assertThat(Files.readString(dataDirectory.resolve("lost-receipts.jsonl")))
+                    .isEqualTo(lostReceipt);
+        }
+    }
+
+    private static String waitForReceipt(GatewayProcess gateway, String data) throws Exception {
+        GatewayProcess.waitUntil(
+                data + " is saved", () -> postRecord(gateway, data).statusCode() / 100 == 2);
+        return postRecord(gateway, data).body();
+    }
+
+    private static HttpResponse<String> postRecord(GatewayProcess gateway, String data) throws Exception {
+        return gateway.post("/v1/entries", data, "Routing-Key", "key", "Idempotency-Key", data);
+    }
+}
