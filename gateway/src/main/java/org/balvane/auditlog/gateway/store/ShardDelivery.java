@@ -81,6 +81,7 @@ final class ShardDelivery implements Delivery.Store {
     private volatile boolean needsRecovery;
 
     private volatile @Nullable Producer activeProducer;
+    private volatile String importProblem = "the shard has not yet listed the entries of this member's other gateways";
 
     ShardDelivery(StoreContext context, ProducerStream stream, ShardQueue queue, RetryScope scope) {
         this.scope = scope;
@@ -136,12 +137,24 @@ final class ShardDelivery implements Delivery.Store {
     @Override
     public @Nullable Entry loadEntry(long number) throws IOException, InterruptedException {
         if (number == 0) {
-            foreignEntries.importPredecessors();
+            importPredecessors();
         }
         SpooledEntry spooled = queue.readEntry(number);
         Receipt foreignReceipt = foreignEntries.findReceipt(spooled.entry());
         loadedEntries.add(new LoadedEntry(spooled, foreignReceipt));
         return foreignReceipt == null ? SpooledSeal.bindAuthor(spooled.entry(), numberingAuthorId) : null;
+    }
+
+    /** The producer has sent nothing yet, so it cannot say why the entries wait. */
+    private void importPredecessors() throws IOException, InterruptedException {
+        queue.setProblem(() -> " (" + importProblem + ")");
+        try {
+            foreignEntries.importPredecessors();
+        } catch (IOException e) {
+            importProblem = String.valueOf(e.getMessage());
+            throw e;
+        }
+        queue.setProducer(Objects.requireNonNull(activeProducer));
     }
 
     @Override

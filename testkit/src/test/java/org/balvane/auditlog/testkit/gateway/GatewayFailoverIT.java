@@ -132,6 +132,21 @@ final class GatewayFailoverIT {
         }
     }
 
+    @Test
+    void newStoreSaysWhyItsFirstEntryWaits() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 3").start()) {
+            waitUntil(
+                    "both shards are numbered",
+                    () -> gateway.readLog()
+                                    .lines()
+                                    .filter(line -> line.contains("compared the data directory"))
+                                    .count()
+                            == 2);
+            cluster.kill(cluster.getNodes());
+            assertThat(postRecords(gateway, 1).body()).contains("this member's other gateways");
+        }
+    }
+
     /** Uses the directory and the ports of {@code member}'s gateway, and the credential and the token of member 0. */
     private GatewayProcess createGateway(int member, String role) throws IOException {
         Path original = cluster.getDirectory().getMember(0).getClientFile();
