@@ -87,7 +87,8 @@ A bare quorum gains little: its nodes lose prepare votes, skip heights, and so r
 - A review of the design and the code, by a model that did not write them, found no break. It asked for the tags of `expand` and for the limits above.
 - `model/` checks `secrecy` with five members, the smallest shard in which a block is readable before it is committed. It counts pads, and does not model their values.
 - The simulator checks `ESCROW_SECRECY` in every run, and one scenario replaces a block that has 14 honest votes beside 14 liars. `EscrowCodeTest` computes the rank of the corrections.
-- Campaigns of 2,500 and 5,000 seeds, and 40 with 45 members, had no failure.
+- Campaigns of 9,500 seeds in all, 40 with 45 members and 300 with changing members had no failure.
+- Seven real nodes on the `wan` profile kept every promise beside one and two liars with false seeds. One was muted for an invalid signature, and then spent a complaint on a handover.
 - Pads first took the control connection. One of 36 seeds with a slow bare quorum then lost two elections to ballots that queued there, behind repeated checkpoint offers. They now take the bulk connection.
 
 ## What is left, in order
