@@ -45,6 +45,7 @@ final class CertificateReloader {
         });
         List<ServerTls> listeners = files.listServerTls();
         listeners.forEach(listener -> steps.add(listener::reload));
+        listeners.forEach(listener -> steps.add(listener::reloadRevocations));
         if (!listeners.isEmpty()) {
             metrics.addGauge(
                     "tls_expiry_timestamp_seconds",

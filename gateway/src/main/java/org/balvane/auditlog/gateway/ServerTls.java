@@ -37,21 +37,21 @@ import org.slf4j.LoggerFactory;
 public final class ServerTls {
     private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
 
-    private record Contents(Bytes certificates, Bytes key, Bytes authorities, Bytes revokedSenders) {}
+    private record Contents(Bytes certificates, Bytes key, Bytes authorities) {}
 
     private record Loaded(
             Contents contents,
             SslContext context,
             Instant notBefore,
             Instant expiry,
-            List<X509Certificate> authorities,
-            Set<PublicKey> revokedKeys) {}
+            List<X509Certificate> authorities) {}
 
     private final Path certificateFile;
     private final Path keyFile;
     private final @Nullable Path authorityFile;
     private final @Nullable Path revokedSenderFile;
     private volatile Loaded loaded;
+    private volatile Set<PublicKey> revokedKeys = Set.of();
 
     private ServerTls(Path settingsFile, GatewaySettings.Tls settings, @Nullable Path authorityFile)
             throws IOException {
@@ -63,6 +63,7 @@ public final class ServerTls {
                         ? null
                         : settingsFile.resolveSibling(settings.revokedSenderFile());
         this.loaded = loadContents(readContents());
+        reloadRevocations();
     }
 
     static ServerTls createForHttp(Path settingsFile, GatewaySettings.Tls settings) throws IOException {
@@ -105,7 +106,7 @@ public final class ServerTls {
 
     /** Returns whether a key in a sender's {@code chain} is revoked. Keys are compared, since a renewal can keep its key. */
     public boolean isRevoked(Certificate[] chain) {
-        return Arrays.stream(chain).map(Certificate::getPublicKey).anyMatch(loaded.revokedKeys()::contains);
+        return Arrays.stream(chain).map(Certificate::getPublicKey).anyMatch(revokedKeys::contains);
     }
 
     /** Loads changed files. If they are invalid, as when only the key is replaced yet, it throws and keeps the context. */
@@ -117,12 +118,28 @@ public final class ServerTls {
         }
     }
 
+    /** Is independent of {@link #reload}, so that an unfinished renewal delays no revocation. */
+    void reloadRevocations() throws IOException {
+        if (revokedSenderFile == null) {
+            return;
+        }
+        Bytes pem = TextFiles.read(revokedSenderFile);
+        try {
+            revokedKeys = pem.toUtf8().lines().allMatch(line -> line.isBlank() || line.startsWith("#"))
+                    ? Set.of()
+                    : parseCertificates(pem, revokedSenderFile).stream()
+                            .map(Certificate::getPublicKey)
+                            .collect(Collectors.toSet());
+        } catch (CertificateException e) {
+            throw new FormatException(revokedSenderFile + " holds an invalid certificate: " + e.getMessage(), e);
+        }
+    }
+
     private Contents readContents() throws IOException {
         return new Contents(
                 TextFiles.read(certificateFile),
                 TextFiles.read(keyFile),
-                authorityFile == null ? Bytes.EMPTY : TextFiles.read(authorityFile),
-                revokedSenderFile == null ? Bytes.EMPTY : TextFiles.read(revokedSenderFile));
+                authorityFile == null ? Bytes.EMPTY : TextFiles.read(authorityFile));
     }
 
     private Loaded loadContents(Contents contents) {
@@ -142,13 +159,7 @@ public final class ServerTls {
                     builder.build(),
                     chain.getFirst().getNotBefore().toInstant(),
                     chain.getFirst().getNotAfter().toInstant(),
-                    authorities,
-                    revokedSenderFile == null
-                                    || contents.revokedSenders().toUtf8().isBlank()
-                            ? Set.of()
-                            : parseCertificates(contents.revokedSenders(), revokedSenderFile).stream()
-                                    .map(Certificate::getPublicKey)
-                                    .collect(Collectors.toSet()));
+                    authorities);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new FormatException(
                     "cannot load the TLS certificate " + certificateFile + " with the key " + keyFile + ": "

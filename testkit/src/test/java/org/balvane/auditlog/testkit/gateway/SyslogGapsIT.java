@@ -295,7 +295,7 @@ class SyslogGapsIT {
 
     @Test
     void revokedSenderLosesItsConnectionAndIsRefusedWhileOthersStay() throws Exception {
-        Path revoked = Files.writeString(root.resolve("revoked.pem"), "");
+        Path revoked = Files.writeString(root.resolve("revoked.pem"), "# None yet\n");
         try (GatewayProcess gateway =
                 new GatewayProcess(cluster, 3, "tls.revoked_sender_file = '" + revoked + "'").start()) {
             Path stolen = issueSender(gateway, 50, 1);
@@ -303,6 +303,8 @@ class SyslogGapsIT {
                     SSLSocket other = openRelp(gateway, issueSender(gateway, 51, 1))) {
                 sendRelp(open, "syslog", "process=A id=1 <13>before");
 
+                byte[] serverCertificate = Files.readAllBytes(gateway.getFile("gateway.pem"));
+                Files.writeString(gateway.getFile("gateway.pem"), "an unfinished renewal");
                 Files.write(revoked, Files.readAllBytes(stolen));
 
                 assertThat(catchThrowable(
@@ -313,6 +315,7 @@ class SyslogGapsIT {
                 assertThatThrownBy(() -> openRelp(gateway, stolen))
                         .isInstanceOfAny(IOException.class, AssertionError.class);
                 sendRelp(other, "syslog", "process=B id=1 <13>other");
+                Files.write(gateway.getFile("gateway.pem"), serverCertificate);
             }
             gateway.expectEntries("CN=client-50,O=gateway", List.of("<13>before"));
             gateway.expectEntries("CN=client-51,O=gateway", List.of("<13>other"));
