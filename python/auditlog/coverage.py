@@ -3,6 +3,7 @@
 import json
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 
 from .encoding import require
 
@@ -40,3 +41,18 @@ def check_coverage(records: Sequence[bytes], entries: Sequence[bytes]) -> None:
             saved_resources = {resource for entry in entries for resource in _parse_resources(entry)}
         resources = _parse_resources(record) if b"AuditEvent" in record else set()
         require(resources and resources <= saved_resources, f"no entry that the gateway proved holds record {index}")
+
+
+def check_order(records: Sequence[bytes], entries: Sequence[bytes]) -> None:
+    """Checks that each of `entries` is a record or holds only resources of one, in the order of `records`."""
+    parse_record = lru_cache(maxsize=1)(_parse_resources)
+    record_index = 0
+    for entry_index, entry in enumerate(entries):
+        while True:
+            require(record_index < len(records), f"entry {entry_index} that the gateway proved was not sent, or is out of order")
+            if entry == records[record_index]:
+                record_index += 1
+                break
+            if (resources := _parse_resources(entry)) and resources <= parse_record(records[record_index]):
+                break
+            record_index += 1

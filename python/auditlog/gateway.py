@@ -11,7 +11,7 @@ from os import PathLike
 from urllib.parse import urlsplit
 
 from .chain import ConfigurationChain, UnknownEpochError
-from .coverage import check_coverage
+from .coverage import check_coverage, check_order
 from .disclosure import Disclosure, verify_disclosure
 from .encoding import require
 from .receipt import ReceiptVerifier
@@ -133,6 +133,7 @@ class Gateway:
                 raise GatewayError(f"cannot fetch the receipts' epoch: {error}", error.status, True, idempotency_key) from error
             disclosures = [verify_disclosure(line, self._verifier) for line in lines]
         check_coverage(records, list({item.receipt.leaf_hash: item.data for item in disclosures}.values()))
+        check_order(records, [item.data for item in disclosures])
         require(key is None or all(item.key == key.encode() for item in disclosures), "an entry is under another routing key")
         return disclosures
 

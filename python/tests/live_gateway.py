@@ -121,6 +121,10 @@ class LiveGatewayTest(unittest.TestCase):
         with run_proxy(lambda _, forward: (200, forward(b"a")[1] * 2)) as port, create_gateway(port) as gateway:
             self.assertRaises(VerificationError, gateway.append_lines, ["a", "a"])
 
+    def test_a_gateway_that_answers_with_another_record_first_is_detected(self) -> None:
+        with run_proxy(lambda _, forward: forward(b"other\na")) as port, create_gateway(port) as gateway:
+            self.assertRaises(VerificationError, gateway.append_lines, ["a"])
+
     def test_another_entry_or_key_does_not_verify(self) -> None:
         chain = ConfigurationChain(GENESIS)
         chain.extend_from_json(self.gateway.fetch_configurations())

@@ -1,0 +1,23 @@
+import json
+import unittest
+
+from auditlog import VerificationError
+from auditlog.coverage import check_order
+
+
+def create_bundle(*event_ids: str) -> bytes:
+    entries = [{"resource": {"resourceType": "AuditEvent", "id": event_id}} for event_id in event_ids]
+    return json.dumps({"resourceType": "Bundle", "entry": entries}).encode()
+
+
+class OrderTest(unittest.TestCase):
+    def test_accepts_the_parts_of_a_bundle_between_other_records(self) -> None:
+        records = [b"a", create_bundle("1", "2", "1"), b"a"]
+        check_order(records, [b"a", create_bundle("1"), create_bundle("2"), create_bundle("1"), b"a"])
+
+    def test_rejects_an_entry_that_was_not_sent(self) -> None:
+        self.assertRaisesRegex(VerificationError, "entry 0", check_order, [b"a"], [b"other", b"a"])
+        self.assertRaises(VerificationError, check_order, [create_bundle("1")], [create_bundle("1", "2")])
+
+    def test_rejects_another_order(self) -> None:
+        self.assertRaises(VerificationError, check_order, [b"a", b"b", b"a"], [b"a", b"a", b"b"])
