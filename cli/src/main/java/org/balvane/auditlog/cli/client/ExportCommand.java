@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ErrorHandler;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.client.ExportCursor.Position;
 import org.balvane.auditlog.cli.source.ClusterSource;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.LogEntry;
@@ -25,6 +26,7 @@ import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
@@ -104,12 +106,12 @@ public final class ExportCommand implements Callable<Integer> {
                     "the shard of --skip-to",
                     first.getKey(),
                     0,
-                    cursor.nextIndexes().size() - 1);
-            cursor = cursor.withNextIndex(
-                    shard,
-                    Math.max(
-                            cursor.nextIndexes().get(shard),
-                            ReadOptions.from(first.getValue()).firstIndex()));
+                    cursor.positions().size() - 1);
+            ConfigurationChain chain = source.fetchConfigurations(shard, Integer.MAX_VALUE);
+            long firstIndex = ReadOptions.from(first.getValue()).firstIndex();
+            if (firstIndex > findNextIndex(chain, cursor, shard)) {
+                cursor = cursor.withPosition(shard, new Position(firstIndex, chain.getEpoch()));
+            }
         }
         return cursor;
     }
@@ -129,7 +131,7 @@ public final class ExportCommand implements Callable<Integer> {
     private void exportShards(LogSource source, KeyRing keys, ExportOutput output)
             throws IOException, InterruptedException, ExecutionException {
         ExecutorCompletionService<Integer> tasks = new ExecutorCompletionService<>(Thread::startVirtualThread);
-        int shardCount = output.getCursor().nextIndexes().size();
+        int shardCount = output.getCursor().positions().size();
         for (int index = 0; index < shardCount; index++) {
             int shard = index;
             var _ = tasks.submit(() -> exportShard(source, keys, output, shard));
@@ -152,11 +154,14 @@ public final class ExportCommand implements Callable<Integer> {
         while (true) {
             ExportCursor cursor = output.getCursor();
             try {
+                long nextIndex = findNextIndex(source.fetchConfigurations(shard, Integer.MAX_VALUE), cursor, shard);
+                if (nextIndex < cursor.positions().get(shard).nextIndex()) {
+                    printWarning("shard " + shard
+                            + " was restarted after a disaster: the entries that were printed from index " + nextIndex
+                            + " on may be lost, and their indexes reused");
+                }
                 source.readMemberEntries(
-                        shard,
-                        new ReadOptions(cursor.nextIndexes().get(shard), follow, null, null),
-                        cursor.member(),
-                        page -> {
+                        shard, new ReadOptions(nextIndex, follow, null, null), cursor.member(), page -> {
                             List<LogEntry> entries = page.stream()
                                     .filter(entry -> entry.getLeaf().producer().member() == cursor.member()
                                             && entry.getMetadata().memberName().equals(cursor.memberName()))
@@ -165,7 +170,13 @@ public final class ExportCommand implements Callable<Integer> {
                                     shard,
                                     entries,
                                     loadOpener(keys, entries),
-                                    page.getLast().getIndex() + 1);
+                                    new Position(
+                                            page.getLast().getIndex() + 1,
+                                            page.getLast()
+                                                    .getReceipt()
+                                                    .certified()
+                                                    .checkpoint()
+                                                    .epoch()));
                         });
                 return shard;
             } catch (UnavailableException e) {
@@ -176,6 +187,11 @@ public final class ExportCommand implements Callable<Integer> {
                 Thread.sleep(RETRY_DELAY);
             }
         }
+    }
+
+    private static long findNextIndex(ConfigurationChain chain, ExportCursor cursor, int shard) {
+        Position position = cursor.positions().get(shard);
+        return chain.computeRetainedSize(shard, position.epoch(), position.nextIndex());
     }
 
     /** Reads the identities again for each page, so that a feed follows their rotation. Without any, it would pass on only ciphertext. */

@@ -14,9 +14,12 @@ import org.balvane.auditlog.format.json.Json;
  * The content of the cursor file of {@code export}.
  *
  * @param memberName tells the member from another organization with its number
- * @param nextIndexes by shard, the index before which every entry of the member has been printed
+ * @param positions by shard
  */
-record ExportCursor(int version, String genesisHash, int member, String memberName, List<Long> nextIndexes) {
+record ExportCursor(int version, String genesisHash, int member, String memberName, List<Position> positions) {
+    /** Every entry of the member before {@code nextIndex} has been printed, as the log was in {@code epoch}. */
+    record Position(long nextIndex, int epoch) {}
+
     static ExportCursor createStart(ConfigurationChain chain, int member) {
         FormatException.checkRange(
                 "--member", member, 0, chain.getNewest().members().size() - 1);
@@ -25,7 +28,7 @@ record ExportCursor(int version, String genesisHash, int member, String memberNa
                 chain.getGenesisHash().toString(),
                 member,
                 chain.getNewest().members().get(member).name(),
-                Collections.nCopies(chain.getNewest().shardCount(), 0L));
+                Collections.nCopies(chain.getNewest().shardCount(), new Position(0, 0)));
     }
 
     static ExportCursor read(Path file, ConfigurationChain chain) throws IOException {
@@ -37,13 +40,13 @@ record ExportCursor(int version, String genesisHash, int member, String memberNa
         }
         int shardCount = chain.getNewest().shardCount();
         FormatException.checkRange(
-                file + ": the length of next_indexes", cursor.nextIndexes().size(), shardCount, shardCount);
+                file + ": the length of positions", cursor.positions().size(), shardCount, shardCount);
         return cursor;
     }
 
-    ExportCursor withNextIndex(int shard, long nextIndex) {
-        List<Long> indexes = new ArrayList<>(nextIndexes);
-        indexes.set(shard, nextIndex);
-        return new ExportCursor(version, genesisHash, member, memberName, indexes);
+    ExportCursor withPosition(int shard, Position position) {
+        List<Position> changed = new ArrayList<>(positions);
+        changed.set(shard, position);
+        return new ExportCursor(version, genesisHash, member, memberName, changed);
     }
 }

@@ -46,8 +46,8 @@ final class ExportOutput implements Closeable {
         return printed;
     }
 
-    /** Prints {@code entries}, which are all of the member's in {@code shard} from its cursor to before {@code endIndex}. */
-    void printEntries(int shard, List<LogEntry> entries, Opener opener, long endIndex) throws IOException {
+    /** Prints {@code entries}, which are all of the member's in {@code shard} from its cursor to {@code end}. */
+    void printEntries(int shard, List<LogEntry> entries, Opener opener, ExportCursor.Position end) throws IOException {
         printLock.lock();
         try {
             if (isClosed) {
@@ -56,7 +56,7 @@ final class ExportOutput implements Closeable {
             // A failed write may leave half a line, after which no other shard may print.
             isClosed = true;
             new EntryPrinter(output, opener).print(entries);
-            printed = printed.withNextIndex(shard, endIndex);
+            printed = printed.withPosition(shard, end);
             isClosed = false;
         } catch (StandardOutput.BrokenPipeException e) {
             throw new IOException(

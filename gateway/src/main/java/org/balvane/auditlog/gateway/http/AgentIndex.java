@@ -53,8 +53,8 @@ public final class AgentIndex {
 
     private static final int TERM_HASH_BYTES = 8;
 
-    /** The entries of a shard that are indexed. */
-    private record Range(long firstIndex, long endIndex) {}
+    /** The entries of a shard that are indexed, under a checkpoint of {@code epoch}. */
+    private record Range(long firstIndex, long endIndex, int epoch) {}
 
     private final AuditLogClient client;
     private final Path directory;
@@ -160,9 +160,10 @@ public final class AgentIndex {
             throws IOException, VerificationException, InterruptedException, RocksDBException {
         int shard = head.checkpoint().origin().shard();
         long treeSize = head.checkpoint().treeSize();
+        int epoch = head.checkpoint().epoch();
         shardLocks.get(shard).lockInterruptibly();
         try {
-            Range range = readRange(shard);
+            Range range = readRetainedRange(shard);
             while (range.endIndex() < treeSize) {
                 Opener opener = client.getConfig().getSealingDirectory().createOpener();
                 try (LogReader reader =
@@ -174,11 +175,11 @@ public final class AgentIndex {
                                 shard,
                                 page,
                                 opener,
-                                new Range(range.firstIndex(), page.getLast().getIndex() + 1));
+                                new Range(range.firstIndex(), page.getLast().getIndex() + 1, epoch));
                     }
                 } catch (PrunedException _) {
                     long heldIndex = client.findHeldIndex(head, range.endIndex());
-                    range = writePage(shard, List.of(), opener, new Range(heldIndex, heldIndex));
+                    range = writePage(shard, List.of(), opener, new Range(heldIndex, heldIndex, epoch));
                 }
             }
             return range;
@@ -211,6 +212,7 @@ public final class AgentIndex {
                     new Encoder()
                             .writeI64(range.firstIndex())
                             .writeI64(range.endIndex())
+                            .writeU32(range.epoch())
                             .toBytes()
                             .toByteArray());
             openDatabase().write(writeOptions, batch);
@@ -218,11 +220,16 @@ public final class AgentIndex {
         return range;
     }
 
-    private Range readRange(int shard) throws IOException, RocksDBException {
+    /** A disaster recovery gives the positions of lost entries to new ones. The postings of the lost ones stay, and only cost a read. */
+    private Range readRetainedRange(int shard) throws IOException, RocksDBException {
         byte[] value = openDatabase().get(encodeRangeKey(shard));
-        return value == null
-                ? new Range(0, 0)
-                : Decoder.decode(Bytes.wrap(value), decoder -> new Range(decoder.readU64(), decoder.readU64()));
+        Range stored = value == null
+                ? new Range(0, 0, 0)
+                : Decoder.decode(
+                        Bytes.wrap(value),
+                        decoder -> new Range(decoder.readU64(), decoder.readU64(), decoder.readU32()));
+        long endIndex = client.getConfigurations().computeRetainedSize(shard, stored.epoch(), stored.endIndex());
+        return new Range(Math.min(stored.firstIndex(), endIndex), endIndex, stored.epoch());
     }
 
     private synchronized RocksDB openDatabase() throws IOException, RocksDBException {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the terms under which the {@link AgentIndex} lists an entry. A change of these rules needs a new {@link #VERSION}. */
 final class AgentPostings {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     /** The term of the entries that every search must read, because they may qualify its verdict. No agent has it. */
     static final String UNCLASSIFIED_TERM = "/";
 

@@ -3,12 +3,17 @@ package org.balvane.auditlog.testkit.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.RecoveryRunbook;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -16,6 +21,8 @@ import tools.jackson.databind.JsonNode;
 /** A search by agent in a log that is long enough for the gateway's index. */
 final class AgentIndexIT {
     private static final String INDEXED = "searched by their agents";
+    private static final String COMMAND_KEY_FIELD =
+            "\"key\":\"" + Bytes.fromUtf8("Patient/c").toBase64();
 
     @TempDir
     private Path root;
@@ -51,6 +58,65 @@ final class AgentIndexIT {
 
             expectEvents(gateway, "agent=Practitioner/7", 8, "was not searched (10 entries");
         }
+    }
+
+    @Test
+    void indexAndExportCoverThePositionsThatADisasterRecoveryReuses() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+                GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60").start()) {
+            MemberDirectory member = cluster.getDirectory().getMember(0);
+            Path archive = root.resolve("archive");
+            Object[] export = {"export", "--client", member.getClientFile(), "--cursor", root.resolve("cursor")};
+            appendEvents(gateway, 0, 4500);
+            Auditlog.runSuccessfully(
+                    "archive",
+                    "--genesis",
+                    cluster.getDirectory().getGenesisFile(),
+                    "--archive",
+                    archive,
+                    member.getDataDirectory(0));
+            appendByCommand(member, "lost", 10);
+            expectEvents(gateway, "agent=Practitioner/lost", 10, "provably complete");
+            // A lost receipt makes the gateway exit after the recovery.
+            appendEvents(gateway, 4500, 4501);
+            Auditlog.runSuccessfully(export);
+
+            RecoveryRunbook runbook = new RecoveryRunbook(cluster, root);
+            runbook.loseDisks(0, 1, 2, 3);
+            runbook.runOnNode(2, "import", archive).expectExitCode(0);
+            runbook.restartShard(2);
+            appendByCommand(member, "new", 30);
+            GatewayProcess.waitUntil(
+                    "the gateway exits", () -> gateway.readLog().contains("start it again"));
+            gateway.kill();
+            gateway.start();
+            GatewayProcess.waitUntil(
+                    "the gap entry is saved",
+                    () -> gateway.readGapCauses("gateway").contains("store_lost"));
+
+            assertThat(Auditlog.runSuccessfully(export).lines().filter(line -> line.contains(COMMAND_KEY_FIELD)))
+                    .hasSize(30);
+            assertThat(Auditlog.runSuccessfully(export)).doesNotContain(COMMAND_KEY_FIELD);
+            expectEvents(gateway, "agent=Practitioner/new", 30, "incomplete");
+            expectEvents(gateway, "agent=Practitioner/lost", 0, "incomplete");
+        }
+    }
+
+    private void appendByCommand(MemberDirectory member, String agentId, int count) throws Exception {
+        Path input = Files.write(
+                root.resolve(agentId + ".txt"),
+                IntStream.range(0, count)
+                        .mapToObj(number -> FhirSearchIT.createEvent(
+                                agentId + number, 1, "Practitioner/" + agentId, List.of("Patient/c")))
+                        .toList());
+        Auditlog.runSuccessfully(
+                "append",
+                "--client",
+                member.getClientFile(),
+                "--key=Patient/c",
+                "--receipts",
+                root.resolve(agentId + ".jsonl"),
+                input);
     }
 
     /** {@code _lastUpdated} makes the gateway scan. */
