@@ -78,7 +78,7 @@ final class AtnaConverter {
 
     private void convertEntity() {
         participant = event.withArrayProperty("entity").addObject();
-        putIdentifier(participant, "what", getAttribute("ParticipantObjectID"));
+        putIdentifier(participant, "what", Hl7Identifiers.convertToKey(getAttribute("ParticipantObjectID")));
         putCode("type", "audit-entity-type", getAttribute("ParticipantObjectTypeCode"));
         putCode("role", "object-role", getAttribute("ParticipantObjectTypeCodeRole"));
     }
@@ -106,9 +106,8 @@ final class AtnaConverter {
         putText(coding, "display", getAttribute("displayName"));
     }
 
-    private static void putIdentifier(ObjectNode owner, String property, String text) {
-        if (!text.isEmpty()) {
-            String key = Hl7Identifiers.convertToKey(text);
+    private static void putIdentifier(ObjectNode owner, String property, String key) {
+        if (!key.isEmpty()) {
             int separatorIndex = key.indexOf('|');
             ObjectNode identifier = owner.putObject(property).putObject("identifier");
             putText(identifier, "system", key.substring(0, Math.max(separatorIndex, 0)));

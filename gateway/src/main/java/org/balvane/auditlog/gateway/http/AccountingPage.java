@@ -34,6 +34,8 @@ import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.gateway.http.SearchResult.Event;
 import org.jspecify.annotations.Nullable;
@@ -154,10 +156,21 @@ public final class AccountingPage {
         try (LogReader reader = client.read(
                 event.entry().shard(), ReadOptions.from(event.entry().index()).withCheckpoint(head))) {
             LogEntry entry = Objects.requireNonNull(reader.readSingleEntry());
-            String receipt = receiptWriter.formatJson(entry.getReceipt());
-            String disclosure = Disclosure.format(entry, opener, client.getConfigurations());
-            output.write((receipt.substring(0, receipt.length() - 1) + "," + disclosure.substring(1) + "\n")
-                    .getBytes(StandardCharsets.UTF_8));
+            Leaf first = entry.getLeaf();
+            int partLength = writeDisclosure(entry, opener, output);
+            // The parts of an oversize record follow in its producer's sequence, and all but the last have the largest
+            // length.
+            int provedLength = partLength;
+            for (long sequence = first.sequence() + 1;
+                    partLength == Limits.MAX_ENTRY_BYTES
+                            && provedLength < event.data().length();
+                    sequence++) {
+                LogEntry next = client.findEntry(entry.getShard(), first.producer(), sequence);
+                if (next.getLeaf().key().equals(first.key())) {
+                    partLength = writeDisclosure(next, opener, output);
+                    provedLength += partLength;
+                }
+            }
         } catch (VerificationException e) {
             throw new IOException(e);
         } catch (InterruptedException _) {
@@ -165,12 +178,25 @@ public final class AccountingPage {
         }
     }
 
+    /** Returns the length of the entry's original data. */
+    private int writeDisclosure(LogEntry entry, Opener opener, OutputStream output)
+            throws IOException, VerificationException {
+        String receipt = receiptWriter.formatJson(entry.getReceipt());
+        String disclosure = Disclosure.format(entry, opener, client.getConfigurations());
+        output.write((receipt.substring(0, receipt.length() - 1) + "," + disclosure.substring(1) + "\n")
+                .getBytes(StandardCharsets.UTF_8));
+        return opener.open(entry).data().length();
+    }
+
     private LookupQuery parseQuery(Call call, ZoneId zone) {
         Map<String, List<String>> parameters = new HashMap<>();
-        for (String name : List.of("patient", "agent")) {
-            if (!getField(call, name).isEmpty()) {
-                parameters.put(name, List.of(getField(call, name)));
-            }
+        if (!getField(call, "patient").isEmpty()) {
+            parameters.put("patient", List.of(getField(call, "patient")));
+        }
+        String agents = getField(call, "agent");
+        if (!agents.isEmpty()) {
+            // The whole text may be one id, such as a distinguished name with commas.
+            parameters.put("agent", List.of(agents.replaceAll("[,\\\\]", "\\\\$0") + "," + agents));
         }
         if (parameters.isEmpty()) {
             throw new FormatException("enter a patient, a practitioner or both");
@@ -219,11 +245,7 @@ public final class AccountingPage {
 
     private static List<String> formatCells(SearchResult result, Event event, ZoneId zone) {
         return AccountingRow.formatCells(
-                event,
-                listPatients(result).stream()
-                        .map(key -> PatientId.parse(key).key())
-                        .toList(),
-                zone);
+                event, listPatients(result).stream().map(PatientId::parse).toList(), zone);
     }
 
     private static String formatVerdict(SearchResult result) {

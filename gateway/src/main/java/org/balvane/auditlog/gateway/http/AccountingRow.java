@@ -2,12 +2,11 @@ package org.balvane.auditlog.gateway.http;
 
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.event.EventExtractor;
@@ -32,27 +31,42 @@ final class AccountingRow {
     private static final Map<String, String> OUTCOMES =
             Map.of("0", "Success", "4", "Minor failure", "8", "Serious failure", "12", "Major failure");
 
+    /** Equal keys are one person unless both state a server and those differ. */
+    private record PatientSet(Map<String, List<PatientId>> idsByKey) {
+        PatientSet(List<PatientId> ids) {
+            this(ids.stream().collect(Collectors.groupingBy(PatientId::key)));
+        }
+
+        boolean contains(PatientId id) {
+            return idsByKey.getOrDefault(id.key(), List.of()).stream()
+                    .anyMatch(other -> other.server() == null || id.server() == null || other.equals(id));
+        }
+    }
+
     private AccountingRow() {}
 
-    /** An accounting for {@code patientKeys} may be handed to that patient, so it shows nothing of the other patients of an event. */
-    static List<String> formatCells(Event event, List<String> patientKeys, ZoneId zone) {
+    /** An accounting for {@code subjects}, the ids of one patient, may be handed to that patient, so it shows nothing of the other patients of an event. */
+    static List<String> formatCells(Event event, List<PatientId> subjects, ZoneId zone) {
         Extraction extraction = EventExtractor.extractEvents(event.data());
         EventTree tree = Objects.requireNonNull(EventTree.parseOnlyEvent(extraction));
         JsonNode resource = tree.resource();
         List<PatientId> patients = extraction.events().getFirst().patients();
-        Set<String> allKeys = patients.stream().map(PatientId::key).collect(Collectors.toSet());
-        Set<String> shownKeys = patientKeys.isEmpty() ? allKeys : addAliases(tree, patientKeys);
-        List<PatientId> shown = patients.stream()
-                .filter(patient -> shownKeys.contains(patient.key()))
-                .toList();
+        PatientSet allIds = new PatientSet(patients);
+        PatientSet shownIds = subjects.isEmpty() ? allIds : addAliases(tree, subjects);
+        List<PatientId> shown = patients.stream().filter(shownIds::contains).toList();
         int hiddenCount = patients.size() - shown.size();
+        List<JsonNode> agents = EventTree.selectElements(resource, "agent").stream()
+                .filter(agent ->
+                        hiddenCount == 0 || !namesPatient(tree, agent, allIds) || namesPatient(tree, agent, shownIds))
+                .toList();
         return Stream.of(
                         formatTime(event, resource, zone),
-                        joinTexts(EventTree.selectElements(resource, "agent").stream()
-                                .filter(agent -> hiddenCount == 0
-                                        || !namesPatient(tree, agent, allKeys)
-                                        || namesPatient(tree, agent, shownKeys))
-                                .map(agent -> describeParticipant(tree, agent))),
+                        // Who accessed is the purpose of an accounting, so this list is never shortened.
+                        agents.stream()
+                                .map(agent -> describeParticipant(tree, agent))
+                                .filter(text -> !text.isEmpty())
+                                .distinct()
+                                .collect(Collectors.joining("; ")),
                         joinTexts(Stream.concat(
                                 selectTexts(resource, "action").map(code -> ACTIONS.getOrDefault(code, code)),
                                 Stream.of("type", "subtype", "category.coding", "code.coding", "purposeOfEvent.coding")
@@ -66,19 +80,20 @@ final class AccountingRow {
                         hiddenCount > 0
                                 ? "(not shown: it may concern others)"
                                 : joinTexts(EventTree.selectElements(resource, "entity").stream()
-                                        .filter(entity -> !namesPatient(tree, entity, allKeys))
+                                        .filter(entity -> !namesPatient(tree, entity, allIds))
                                         .map(entity -> describeParticipant(tree, entity))),
                         joinTexts(selectTexts(resource, "outcome", "outcome.code.code")
                                 .map(code -> OUTCOMES.getOrDefault(code, code))),
-                        joinTexts(selectTexts(
-                                resource,
-                                "source.site",
-                                "source.observer.display",
-                                "source.observer.reference",
-                                "source.observer.identifier.value",
-                                "source.identifier.value",
-                                "agent.network.address",
-                                "agent.networkString")),
+                        joinTexts(Stream.concat(
+                                selectTexts(
+                                        resource,
+                                        "source.site",
+                                        "source.observer.display",
+                                        "source.observer.reference",
+                                        "source.observer.identifier.value",
+                                        "source.identifier.value"),
+                                agents.stream()
+                                        .flatMap(agent -> selectTexts(agent, "network.address", "networkString")))),
                         event.entry().memberName() + " " + event.entry().shard() + "-"
                                 + event.entry().index())
                 .map(cell -> PrintableText.formatText(Bytes.fromUtf8(cell)))
@@ -95,23 +110,22 @@ final class AccountingRow {
                 : stated;
     }
 
-    /** Returns {@code keys} and the other ids that an event gives in the same reference, such as a record number. */
-    private static Set<String> addAliases(EventTree tree, List<String> keys) {
-        Set<String> queried = Set.copyOf(keys);
-        Set<String> aliases = new HashSet<>(keys);
+    /** Returns {@code subjects} and the other ids that an event gives in the same reference, such as a record number. */
+    private static PatientSet addAliases(EventTree tree, List<PatientId> subjects) {
+        PatientSet queried = new PatientSet(subjects);
+        List<PatientId> aliases = new ArrayList<>(subjects);
         Stream.of("entity", "agent")
                 .flatMap(path -> EventTree.selectElements(tree.resource(), path).stream())
                 .filter(participant -> namesPatient(tree, participant, queried))
-                .forEach(participant -> listKeys(tree, participant).forEach(aliases::add));
-        return aliases;
+                .forEach(participant -> listIds(tree, participant)
+                        .map(PatientId::parse)
+                        .filter(id -> !queried.contains(id))
+                        .forEach(aliases::add));
+        return new PatientSet(aliases);
     }
 
-    private static boolean namesPatient(EventTree tree, JsonNode participant, Set<String> keys) {
-        return listKeys(tree, participant).anyMatch(keys::contains);
-    }
-
-    private static Stream<String> listKeys(EventTree tree, JsonNode participant) {
-        return listIds(tree, participant).map(id -> PatientId.parse(id).key());
+    private static boolean namesPatient(EventTree tree, JsonNode participant, PatientSet patients) {
+        return listIds(tree, participant).map(PatientId::parse).anyMatch(patients::contains);
     }
 
     private static String describeParticipant(EventTree tree, JsonNode participant) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.lookup.EventCriterion;
 import org.balvane.auditlog.client.lookup.EventCriterion.Parameter;
 import org.balvane.auditlog.client.lookup.LookupQuery;
@@ -62,8 +63,7 @@ final class FhirSearchRequest {
         List<EventCriterion> criteria = new ArrayList<>();
         for (Parameter parameter : Parameter.values()) {
             listValues(parameters, parameter.getLabel())
-                    .forEach(value -> criteria.add(
-                            new EventCriterion(parameter, splitAlternatives(parameter.getLabel(), value))));
+                    .forEach(value -> criteria.add(new EventCriterion(parameter, listSpellings(parameter, value))));
         }
         return LookupQuery.forEvents(keys, criteria)
                 .withEventPeriod(FhirDates.parsePeriod("date", listValues(parameters, "date")))
@@ -71,6 +71,17 @@ final class FhirSearchRequest {
                 .withMembers(
                         parameters.getOrDefault("member", List.of(ownMember)).toArray(String[]::new))
                 .withExcludedSources(listValues(parameters, "exclude_source").toArray(String[]::new));
+    }
+
+    /** An entity that ATNA names by an HL7 identifier is converted to {@code SYSTEM|VALUE}. */
+    private static List<String> listSpellings(Parameter parameter, String value) {
+        boolean isEntity = parameter == Parameter.ENTITY || parameter == Parameter.ENTITY_IDENTIFIER;
+        return splitAlternatives(parameter.getLabel(), value).stream()
+                .flatMap(text -> isEntity && text.contains("^")
+                        ? Stream.of(text, PatientId.parse(text).key())
+                        : Stream.of(text))
+                .distinct()
+                .toList();
     }
 
     /** Clients write an identifier's parameter as a chain or with a modifier. */

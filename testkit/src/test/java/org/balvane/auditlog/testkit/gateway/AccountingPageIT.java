@@ -3,11 +3,15 @@ package org.balvane.auditlog.testkit.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AccountingPageIT {
     private static final String HOSTILE_NAME = "=1+1<script>{{id}}</script>";
@@ -112,6 +117,77 @@ final class AccountingPageIT {
                 .isEmpty();
     }
 
+    @Test
+    void aPatientsRowShowsNeitherAnotherServersPatientNorAnotherPatientsAddress() throws Exception {
+        String other = "https://b.example/fhir/Patient/twin";
+        appendRecord(FhirSearchIT.createEvent(
+                        "twins", 4, other, List.of("https://a.example/fhir/Patient/twin", other, "Observation/private"))
+                .replace("\"requestor\"", "\"network\":{\"address\":\"laptop\"},\"requestor\""));
+
+        assertThat(searchPage("patient", "https://a.example/fhir/Patient/twin")
+                        .select("tbody")
+                        .text())
+                .contains("a.example", "1 other patient")
+                .doesNotContain("b.example", "private", "laptop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CN=Jo Smith,O=Mercy", "MERCY\\$backup", "12^Doe^Jo^^^^^^MERCY", "13^Doe^Al^Q"})
+    void findsAndShowsAUserIdAsItWasSent(String userId) throws Exception {
+        appendRecord(FhirSearchIT.ATNA_MESSAGE.replace("nurse4", userId));
+
+        assertThat(searchPage("agent", userId).select("tbody td:eq(1)").text()).endsWith("(" + userId + ")");
+    }
+
+    @Test
+    void findsAnEntityByItsHl7Identifier() throws Exception {
+        appendRecord(FhirSearchIT.ATNA_MESSAGE.replace("7^^^", "8^^^"));
+
+        assertThat(gateway.get("reader", "/fhir/AuditEvent?entity.identifier=8%5E%5E%5EHOSP%261.2.3%26ISO")
+                        .body())
+                .contains("\"total\":1,");
+    }
+
+    @Test
+    void aRowShowsEveryAgent() throws Exception {
+        String agents = IntStream.range(0, 7)
+                .mapToObj("{\"who\":{\"reference\":\"Device/%d\"}},"::formatted)
+                .collect(Collectors.joining());
+        appendRecord(FhirSearchIT.createEvent("team", 5, "Practitioner/last", List.of("Patient/team"))
+                .replace("\"agent\":[", "\"agent\":[" + agents));
+
+        assertThat(searchPage("patient", "Patient/team").select("tbody").text())
+                .contains("Device/6", "Practitioner/last");
+    }
+
+    @Test
+    void theProofHoldsEveryPartOfAnOversizeEvent() throws Exception {
+        String event = FhirSearchIT.createEvent("large", 6, "Practitioner/large", List.of("Patient/large"))
+                .replace("\"action\"", "\"outcomeDesc\":\"" + "x".repeat(600_000) + "\",\"action\"");
+        // Its parts make the other searches of a member incomplete.
+        try (GatewayProcess other = new GatewayProcess(cluster, 1, "http.timeout_seconds = 60").start()) {
+            assertThat(other.post("/v1/batches?on_invalid=save", event, "Content-Type", "application/x-ndjson")
+                            .statusCode())
+                    .isEqualTo(200);
+            Document page =
+                    Jsoup.parse(submitForm(other, "patient=Patient%2Flarge").body());
+            Path file = Files.writeString(
+                    root.resolve("parts.jsonl"),
+                    other.get("reader", "/" + page.select("#proof").attr("href"))
+                            .body());
+
+            assertThat(Auditlog.runSuccessfully(
+                                    "verify",
+                                    "content",
+                                    "--genesis",
+                                    cluster.getDirectory().getGenesisFile(),
+                                    file)
+                            .replace("\n", ""))
+                    .hasSameSizeAs(event)
+                    .isEqualTo(event);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "patient=&agent=, enter a patient",
@@ -130,8 +206,21 @@ final class AccountingPageIT {
                 .contains(expectedCause);
     }
 
+    private static void appendRecord(String record) throws Exception {
+        assertThat(gateway.post("/v1/entries", record).statusCode()).isEqualTo(201);
+    }
+
+    private static Document searchPage(String field, String value) throws Exception {
+        return Jsoup.parse(submitForm(field + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8))
+                .body());
+    }
+
     private static HttpResponse<String> submitForm(String form) throws Exception {
-        return gateway.send(gateway.createRequest("reader", "/accounting")
+        return submitForm(gateway, form);
+    }
+
+    private static HttpResponse<String> submitForm(GatewayProcess server, String form) throws Exception {
+        return server.send(server.createRequest("reader", "/accounting")
                 .header("Content-Type", "application/x-www-form-urlencoded")
                 .POST(HttpRequest.BodyPublishers.ofString(form)));
     }
