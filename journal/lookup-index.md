@@ -39,6 +39,8 @@ One rule of the verdict is narrower: a mention of the key in a skipped entry's t
 Four nodes and the client shared three threads at a load average above 100. Alternating runs gave a p99 of 157, 121 and 147 ms at 5 million entries, and 154, 137 and 167 ms at 50 million. An earlier run, one size after
 the other and beside a build, gave 136 and 375 ms. The log of 50 million had 48 runs and 520 MB of index. Nothing was measured on a wide-area network, on a cold disk or on coded ranges, where each match costs two round trips.
 
+For 100 of 1,000,000 sealed events in four shards, the `lookup` command took 1.4 to 1.7 s, where the scan had taken 7.7 to 9.1 s on another day.
+
 With 45 writers the index takes 13.6 bytes for each entry, which raises coded history from 3.31 to 3.91 bytes per entry byte.
 
 The first indexer took 11 to 19% of a node's processor time at 12,500 entries a second. It copied each plaintext entry into a string, polled so rarely that the blocks had left the cache, used a regular expression and three hash maps
