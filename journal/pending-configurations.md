@@ -32,7 +32,8 @@ A learner gets only heartbeats, and fetches ranges like any node that is behind.
 
 ## Measurements
 
-In the simulator on `wan`, the longest wait of an append was 377 ms while a shard grew from 4 to 16 members in five changes and shrank to 7 in one, and 786 ms while one of 45 gained two and lost three.
+In the simulator on `wan`, the longest wait of an append was 395 ms while a shard grew from 4 to 16 members in five changes and shrank to 7 in one, 742 ms while one of 45 gained two and lost three,
+and 281 ms while one of 98 grew to 100. Each is one seed. The campaign with `--changing-members` passed 2,378 seeds from 2000 on, after it had found a leader that counted retired members among its relays, and crashed.
 
 On real processes, two shards on 23 busy cores grew from 4 to 16 members (by 1, 2, 3, 4 and 2) and shrank to 7, while one member appended 1,029 entries a second on loopback. In that one run, all 123,469 entries got a receipt,
 with a p99 of 76 ms and a longest wait of 532 ms. The additions took 8 to 20 s each, with the start of the new processes, and the removal 4 s.
