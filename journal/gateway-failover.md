@@ -29,6 +29,9 @@ Only the last was built. The others were rejected on paper.
 
 Reads append an access entry, which would have made a read at the standby a takeover. In a pair those go to the gateway's own source stream.
 
+**A bug that the failover test found in its second run:** a skipped entry stores the peer's receipt again, as a row of one. That replaced the imported row with the same last index, so its other receipts
+vanished and their retries were saved twice. A row is now never replaced.
+
 ## Result
 
 Four nodes in each of two shards on four busy cores, and eight callers with keyed batches of 50, at 5,300 records a second. After the primary was killed, the standby gave its first receipt in 0.37 s and its eighth in 0.64 s.

@@ -3,10 +3,12 @@ package org.balvane.auditlog.gateway.store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,9 @@ public final class ReceiptStore {
     private final List<BlockingQueue<Item>> queues = new ArrayList<>();
     /** By shard, the checkpoint that was stored last. */
     private final Map<Integer, CertifiedCheckpoint> lastCheckpoints = new ConcurrentHashMap<>();
+
+    /** By shard, no stored receipt has a higher index. */
+    private final Map<Integer, Long> highestIndexes = new ConcurrentHashMap<>();
 
     private final LongAdder storedCount = new LongAdder();
     private volatile int checkedEpoch;
@@ -219,21 +224,37 @@ public final class ReceiptStore {
         requireNoLostReceipts();
         database.write(batch -> {
             Map<Integer, List<Receipt>> rowsByShard = new HashMap<>();
+            Set<Bytes> batchKeys = new HashSet<>();
             for (Receipt receipt : receipts) {
                 List<Receipt> row = rowsByShard.computeIfAbsent(receipt.getShard(), _ -> new ArrayList<>());
                 if (!row.isEmpty() && !ReceiptRow.canAppend(row, receipt)) {
-                    putRow(batch, row);
+                    putNewReceipts(batch, batchKeys, row);
                     row.clear();
                 }
                 row.add(receipt);
             }
-            rowsByShard.values().forEach(row -> putRow(batch, row));
+            rowsByShard.values().forEach(row -> putNewReceipts(batch, batchKeys, row));
             items.forEach(item -> item.changes().accept(batch));
         });
         database.sync();
         storedCount.add(items.size());
         for (int i = 0; i < items.size(); i++) {
             items.get(i).result().complete(receipts.get(i));
+        }
+    }
+
+    /** Never replaces a row, which has the receipt of its key already, and maybe others that {@code row} lacks. */
+    private void putNewReceipts(Database.Batch batch, Set<Bytes> batchKeys, List<Receipt> row) {
+        int shard = row.getFirst().getShard();
+        long highestIndex = highestIndexes.computeIfAbsent(shard, this::findLastIndex);
+        highestIndexes.put(shard, Math.max(highestIndex, row.getLast().index()));
+        for (int count = row.size(); count > 0; count--) {
+            long index = row.get(count - 1).index();
+            Bytes key = encodeKey(shard, index);
+            if (batchKeys.add(key) && (index > highestIndex || database.find(Table.RECEIPTS, key) == null)) {
+                putRow(batch, row.subList(0, count));
+                return;
+            }
         }
     }
 

@@ -22,11 +22,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
@@ -259,6 +261,21 @@ final class AppenderIT {
         assertThat(receipts.list(0, firstIndex + 70, 200)).isEqualTo(arrived.subList(70, 270));
         assertThat(receipts.find(0, firstIndex + 500)).isEqualTo(arrived.get(500));
         assertThat(receipts.find(0, firstIndex + 1000)).isNull();
+    }
+
+    @Test
+    void storingAReceiptAgainKeepsItsNeighbors() throws Exception {
+        List<CompletableFuture<SavedEntry>> results = new ArrayList<>();
+        for (int number = 0; number < 200; number++) {
+            results.add(client.append(new Entry(CALLER, Bytes.fromUtf8("again " + number))));
+        }
+        List<SavedEntry> saved = results.stream().map(CompletableFuture::join).toList();
+        saved.stream().map(receipts::store).toList().forEach(CompletableFuture::join);
+
+        for (SavedEntry entry : saved.reversed()) {
+            assertThat(receipts.find(0, entry.getIndex())).isEqualTo(entry.getReceipt());
+            receipts.store(entry).join();
+        }
     }
 
     @Test
