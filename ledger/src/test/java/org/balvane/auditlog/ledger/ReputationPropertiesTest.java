@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import org.balvane.auditlog.format.LedgerVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -26,8 +27,9 @@ class ReputationPropertiesTest {
     void liarsAndOmissionsNeverHarmHealthyMembersOrHelpALaggingOne(
             @ForAll @IntRange(min = 4, max = 100) int memberCount, @ForAll long seed) {
         Random random = new Random(seed);
-        // From version 4 on, the liars could end some terms by complaints.
-        TestCluster cluster = TestCluster.createAtLedgerVersion(3, memberCount, 1);
+        // From version 4 on, liars that call the leader slow can end some terms, which ComplaintTest covers.
+boolean isLeaderCalledSlow = random.nextBoolean();
+TestCluster cluster = TestCluster.createAtLedgerVersion(isLeaderCalledSlow ? 3 : LedgerVersion.NEWEST, memberCount, 1);
         TestChain chain = new TestChain(cluster, 0);
         TestReports reports = new TestReports(cluster, chain);
         int honestCount = memberCount - cluster.chain.getNewest().getFaultLimit();
@@ -44,8 +46,7 @@ class ReputationPropertiesTest {
                                         member, MemberSet.of(laggingLiar), false, clockMillis + random.nextInt(100))
                                 : reports.sign(
                                         member,
-                                        MemberSet.select(laggingLiar, _ -> random.nextInt(8) > 0),
-                                        true,
+                                        MemberSet.select(laggingLiar, _ -> random.nextInt(8) > 0), isLeaderCalledSlow,
                                         window % 2 == 0 ? 0 : Long.MAX_VALUE >> 1));
             }
             Collections.shuffle(signed, random);

@@ -131,8 +131,7 @@ public final class ComplaintPolicy {
         // Without a budget a complaint ends no term, so it is made at once, and the other members' timeouts run for
         // this one.
         boolean needsSupport = tree.getRoot().isComplaintBudgetSpent(context.self) && isLate;
-        isComplaining = lateWithSpareCapacity.isSet()
-                || nearlyLate.isSet()
+        isComplaining = ((lateWithSpareCapacity.isSet() || nearlyLate.isSet()) && isNearlyLate && !isOverloaded)
                 || (lateUnderOverload.isSet() && isAnyMemberLate)
                 || needsSupport;
     }

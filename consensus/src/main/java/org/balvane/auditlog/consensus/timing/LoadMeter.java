@@ -32,12 +32,16 @@ public final class LoadMeter {
     private final HealthClock health;
     private final Timeouts timeouts;
 
-    /** The payload bytes that the log took in {@link #THROUGHPUT_PERIOD_MILLIS}, and in half a turnaround. */
+    /** The payload bytes that the log took in {@link #THROUGHPUT_PERIOD_MILLIS}, in half a turnaround, and in two periods. */
     private final SlidingSum periodBytes = new SlidingSum();
 
     private final SlidingSum recentBytes = new SlidingSum();
+private final SlidingSum twoPeriodBytes = new SlidingSum();
 
-    /** Pacing rates probe far above the capacity, so it is their minimum. */
+    /** A throughput that only returns to its recent peak is no new load. */
+private final RecentMinimum negatedPeakBytes = new RecentMinimum();
+
+/** Pacing rates probe far above the capacity, so it is their minimum. */
     private final RecentMinimum peerLinkRate = new RecentMinimum();
 
     // When each resource was last saturated.
@@ -76,6 +80,7 @@ public final class LoadMeter {
                 .sum();
         periodBytes.add(now, byteCount);
         recentBytes.add(now, byteCount);
+twoPeriodBytes.add(now, byteCount);
     }
 
     public void tick() {
@@ -116,7 +121,10 @@ public final class LoadMeter {
         long meanByteCount = getPeriodBytes() * recentMillis / THROUGHPUT_PERIOD_MILLIS;
         long transferMillis = timeouts.getTransferMillis(
                 Math.max(byteCount, meanByteCount), peerLinkRate.addValue(now, estimator.getPeerRate()));
-        boolean areWindowsOpening = 2 * byteCount > getPeriodBytes();
+        // On long paths the windows need seconds to open.
+long earlierBytes = twoPeriodBytes.getSince(now - 2 * THROUGHPUT_PERIOD_MILLIS) - getPeriodBytes();
+long earlierPeakBytes = -negatedPeakBytes.addValue(now, -earlierBytes);
+boolean areWindowsOpening = 2 * byteCount > getPeriodBytes() || getPeriodBytes() > Math.max(2 * earlierPeakBytes, Limits.MAX_SUBMITTED_BUNDLE_BYTES);
         // Beyond a full block in this time, the limit on the bytes in flight may be the bottleneck.
         return 2 * transferMillis >= recentMillis || byteCount >= Limits.MAX_PAYLOAD_BYTES || areWindowsOpening;
     }

@@ -126,7 +126,7 @@ class VotingTrapTest {
             });
             scenario.assertStableFor(2000);
             // A peer whose last votes it missed looks like a straggler, for which it waits longer.
-            scenario.waitUntil(() -> suspecters.contains(follower));
+            assertThat(scenario.waitUntil(() -> suspecters.contains(follower))).isLessThan(5000);
             scenario.network.setFilter(null);
             scenario.assertStableFor(3000);
         }
