@@ -27,9 +27,11 @@ excused the leader, which needed `ThrottleDetector`, which deposed honest leader
 | 16 members at a third of their links, `THROTTLE` | 3.2 and 3.4 s | 2.2 to 2.3 s |
 | A saturated shard of 7; the leader drops one member's forwards | No bound | 8.7 minutes, with or without that member's budget |
 | 30 minutes of honest saturation, 4 members | Not run | No election, at most 3 handovers |
-| 14 liars that win every lottery, five strategies: an honest leader after | 6.8, 6.8, 8.1, 8.3, 10.4 s | 9.0, 6.9, 8.2, 7.9, 10.4 s |
+| 14 liars that win every lottery, five strategies: an honest leader after | 6.8, 6.8, 8.1, 8.3, 10.4 s | 7.2, 6.9, 8.2, 7.9, 10.4 s |
 | 14 liars use every complaint, and resign when they win | No term ends | 145 handovers in about 2 minutes, of which over half were the resignations; p99 253 ms, slowest 357 ms, no strike. They won 13 lotteries |
 | 45 processes at 5,000/s on one busy machine; the leader throttles and delays: slowest append, one run each | 4.5 s | 3.5 s |
+| `sweep --sample 60 --members 4,4,5,7,7,10,16 --no-recovery`: cases passed; with an election; with a needless handover. Other changes lie between the two builds | 51; 1; 0 | 46; 0; 3. Those three have none since the last fixes, but the sample was not run again. Five others newly miss `light-p99`, which was not traced |
+| Only the leader's link of 7 narrows: elections in 16 runs | 1 | 0 |
 
 **What is lost.** Liars end terms, and get turns. `k` liars win about `k² / (45 - k)` terms an hour, which from `k = 7` exceeds one member's refill. That member then has only escalations, one bundle every few
 seconds, for up to an hour. Streams served it within a second, unless the leader loaded the shard to 30%, which it could always do with entries of its own, and then for good. So the worst case is now
@@ -49,12 +51,14 @@ Each was absent in some build.
 | A term lasts until a window closes | Argued: 56 complaints in a row would halve the throughput for about 9 s. It costs a second liar up to 2 s |
 | No complaint without recent checkpoints | A follower that heard nothing ended a healthy term (`VotingTrapTest`) |
 | No complaint in a term's first 2 s | The successor of a crashed leader was replaced while it drained the backlog |
+| A throughput of twice its recent peak counts as overload | Bursts on paths of 300 ms cause a handover. Twice the previous 2 s, tried first, also excused liars that pause: 10.7 s for 14 in a row |
+| An escalation is one bundle while a complaint is available | Six escalations of 300 KB filled a narrow leader's link, and it was deposed before the complaints came |
 | `ImpairmentHistory` | A slow leader on saturated processors stays through the spacing (`HandoverPolicyTest`) |
 
 The leader's own test for a narrow link, with its probe blocks, was deleted: complaints replace such a leader, and the test also fired when all links were narrow.
-[rule-removal.md](rule-removal.md) has the rules of `congestion`, `progress` and `Pacemaker`.
+[rule-removal.md](rule-removal.md) has the rules of `congestion`, `progress` and `Pacemaker`. The wait for late votes, the wait for a member's other producers and the limit of four futile handovers were not removed one by one.
 
-These changes delete 1,852 lines of `consensus` and add 893. **The goal of 1,400 fewer is missed by about 440.** The estimate left out the policy that holds complaints back, the load record, and that fair shares stay.
+These changes leave `consensus` about 940 lines shorter, so **the goal of 1,400 is missed.** The estimate left out the policy that holds complaints back, the load record, and that fair shares stay.
 
 ## Left to do
 

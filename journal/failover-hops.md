@@ -26,7 +26,7 @@ The second row also fixed a stalled leader disk, which cost 634 ms with one ring
 **A paused leader cannot meet its goal.** A leader keeps its term through a pause of 500 ms. The suspicions and the votes take a hop each, the first block three, and the 8.5 MB that have queued take 100 ms of the new leader's link: about 780 ms.
 In the trace the term changes after 630 ms, the first checkpoint comes at 820, and the block window needs 200 ms for the backlog.
 
-**A handover** needs the last block, the votes and one more block, which is about 250 ms with no time for a large block.
+**A handover** needs the last block, the votes and one more block, which is about 250 ms with no time for a large block. Now the last checkpoint comes after 102 ms, the election after 152, the first block, which is never prepared early, after 284, and the second, with 1.5 MB, after 312.
 
 ## Real processes
 

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.ledger;
 
-import org.balvane.auditlog.format.LedgerVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.TestCluster;
@@ -28,8 +28,9 @@ class ReputationPropertiesTest {
             @ForAll @IntRange(min = 4, max = 100) int memberCount, @ForAll long seed) {
         Random random = new Random(seed);
         // From version 4 on, liars that call the leader slow can end some terms, which ComplaintTest covers.
-boolean isLeaderCalledSlow = random.nextBoolean();
-TestCluster cluster = TestCluster.createAtLedgerVersion(isLeaderCalledSlow ? 3 : LedgerVersion.NEWEST, memberCount, 1);
+        boolean isLeaderCalledSlow = random.nextBoolean();
+        TestCluster cluster =
+                TestCluster.createAtLedgerVersion(isLeaderCalledSlow ? 3 : LedgerVersion.NEWEST, memberCount, 1);
         TestChain chain = new TestChain(cluster, 0);
         TestReports reports = new TestReports(cluster, chain);
         int honestCount = memberCount - cluster.chain.getNewest().getFaultLimit();
@@ -46,7 +47,8 @@ TestCluster cluster = TestCluster.createAtLedgerVersion(isLeaderCalledSlow ? 3 :
                                         member, MemberSet.of(laggingLiar), false, clockMillis + random.nextInt(100))
                                 : reports.sign(
                                         member,
-                                        MemberSet.select(laggingLiar, _ -> random.nextInt(8) > 0), isLeaderCalledSlow,
+                                        MemberSet.select(laggingLiar, _ -> random.nextInt(8) > 0),
+                                        isLeaderCalledSlow,
                                         window % 2 == 0 ? 0 : Long.MAX_VALUE >> 1));
             }
             Collections.shuffle(signed, random);

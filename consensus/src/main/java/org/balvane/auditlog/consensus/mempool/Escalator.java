@@ -134,10 +134,18 @@ public final class Escalator {
         long tickBytes = uplink.getRate()
                 * Context.TICK_MILLIS
                 / context.getOtherVoters().size();
-        // A complaint restores the full rate, and a long escalation could fill a narrow leader's link before it arrives.
-boolean willComplain = producer.member() == context.self && !loadMeter.getLoad().isOverloaded() && tree.getRoot().acceptsComplaint(context.self);
-Escalation escalation = forwarder.createEscalation(producer, willComplain ? 1 :
-                Math.min(Limits.MAX_SUBMITTED_BUNDLE_BYTES, Math.min(tickBytes, shares.getFairShareBytes() / 2)));
+        // A complaint restores the full rate, and a long escalation could fill a narrow leader's link before it
+        // arrives.
+        boolean willComplain = producer.member() == context.self
+                && !loadMeter.getLoad().isOverloaded()
+                && tree.getRoot().acceptsComplaint(context.self);
+        Escalation escalation = forwarder.createEscalation(
+                producer,
+                willComplain
+                        ? 1
+                        : Math.min(
+                                Limits.MAX_SUBMITTED_BUNDLE_BYTES,
+                                Math.min(tickBytes, shares.getFairShareBytes() / 2)));
         escalatedMillis = health.getMillis();
         context.broadcast(escalation);
         detector.onEscalation(context.self, escalation);

@@ -36,12 +36,12 @@ public final class LoadMeter {
     private final SlidingSum periodBytes = new SlidingSum();
 
     private final SlidingSum recentBytes = new SlidingSum();
-private final SlidingSum twoPeriodBytes = new SlidingSum();
+    private final SlidingSum twoPeriodBytes = new SlidingSum();
 
     /** A throughput that only returns to its recent peak is no new load. */
-private final RecentMinimum negatedPeakBytes = new RecentMinimum();
+    private final RecentMinimum negatedPeakBytes = new RecentMinimum();
 
-/** Pacing rates probe far above the capacity, so it is their minimum. */
+    /** Pacing rates probe far above the capacity, so it is their minimum. */
     private final RecentMinimum peerLinkRate = new RecentMinimum();
 
     // When each resource was last saturated.
@@ -80,7 +80,7 @@ private final RecentMinimum negatedPeakBytes = new RecentMinimum();
                 .sum();
         periodBytes.add(now, byteCount);
         recentBytes.add(now, byteCount);
-twoPeriodBytes.add(now, byteCount);
+        twoPeriodBytes.add(now, byteCount);
     }
 
     public void tick() {
@@ -122,9 +122,10 @@ twoPeriodBytes.add(now, byteCount);
         long transferMillis = timeouts.getTransferMillis(
                 Math.max(byteCount, meanByteCount), peerLinkRate.addValue(now, estimator.getPeerRate()));
         // On long paths the windows need seconds to open.
-long earlierBytes = twoPeriodBytes.getSince(now - 2 * THROUGHPUT_PERIOD_MILLIS) - getPeriodBytes();
-long earlierPeakBytes = -negatedPeakBytes.addValue(now, -earlierBytes);
-boolean areWindowsOpening = 2 * byteCount > getPeriodBytes() || getPeriodBytes() > Math.max(2 * earlierPeakBytes, Limits.MAX_SUBMITTED_BUNDLE_BYTES);
+        long earlierBytes = twoPeriodBytes.getSince(now - 2 * THROUGHPUT_PERIOD_MILLIS) - getPeriodBytes();
+        long earlierPeakBytes = -negatedPeakBytes.addValue(now, -earlierBytes);
+        boolean areWindowsOpening = 2 * byteCount > getPeriodBytes()
+                || getPeriodBytes() > Math.max(2 * earlierPeakBytes, Limits.MAX_SUBMITTED_BUNDLE_BYTES);
         // Beyond a full block in this time, the limit on the bytes in flight may be the bottleneck.
         return 2 * transferMillis >= recentMillis || byteCount >= Limits.MAX_PAYLOAD_BYTES || areWindowsOpening;
     }

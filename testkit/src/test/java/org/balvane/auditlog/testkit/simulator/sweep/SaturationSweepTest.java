@@ -198,14 +198,24 @@ final class SaturationSweepTest {
     }
 
     @ParameterizedTest
-@CsvSource({"BURST, 4, 400, 0, 50, 1.2, 1, 32", "NARROWED, 7, 35, 2, 100, 0.9, 2, 12"})
-void windowsThatOpenSlowlyOnLongPathsCauseNoComplaint(Variant variant, int memberCount, int linkMegabits, double lossPercent, int queueMillis, double load, double skew, long seed) {
-SweepResult result = SweepRun.runCase(new SweepCase(variant, memberCount, linkMegabits, 300, lossPercent, queueMillis, load, skew, seed), createShortRun(3));
+    @CsvSource({"BURST, 4, 400, 0, 50, 1.2, 1, 32", "NARROWED, 7, 35, 2, 100, 0.9, 2, 12"})
+    void windowsThatOpenSlowlyOnLongPathsCauseNoComplaint(
+            Variant variant,
+            int memberCount,
+            int linkMegabits,
+            double lossPercent,
+            int queueMillis,
+            double load,
+            double skew,
+            long seed) {
+        SweepResult result = SweepRun.runCase(
+                new SweepCase(variant, memberCount, linkMegabits, 300, lossPercent, queueMillis, load, skew, seed),
+                createShortRun(3));
 
-assertThat(result.findFailures()).as("%s", result).doesNotContain("term-changes");
-}
+        assertThat(result.findFailures()).as("%s", result).doesNotContain("term-changes");
+    }
 
-/** The conditions of the schedule shared-leader-link. */
+    /** The conditions of the schedule shared-leader-link. */
     @Test
     void leaderBesideATcpFlowKeepsItsTerm() {
         RunOptions options = createShortRun(27);
