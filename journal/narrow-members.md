@@ -20,6 +20,7 @@ bin/testkit sweep --members 45 --variant followers --narrow-count 10 --link 83 -
 | Both | 181 / 293 | 0 | Both |
 
 The omission needs no new message: heartbeats already say whether the sender is saturated. It also relieves the downlink, which a narrow member's own restraint cannot. With two narrow members the latency is 140 / 216.
+It applies only while a quorum of peers has no pacing limit. Judging by claims of saturation, which come and go, switched it on at times when all of 25 members were narrow, and cost the light members their p99 in 2 of 8 seeds.
 
 Not built: narrow members relay nothing, and `k` counts only the others. Their downlinks would carry as much as before, and 14 false claims would add over a third to everyone's bytes.
 
@@ -51,11 +52,11 @@ Each rule was removed alone from 35 random cases of 4 to 10 members on 25 to 200
 |---|---|---|
 | Liars that flood requests lag, so `k` falls, and the leader still counted them as recipients of the longer chunks | It counts only the peers that get chunks | They leave 70% of a saturated shard instead of 60%, the mean of eight seeds |
 | One of three shards on a link lost its share at the onset, and regained it in steps of 40 bytes per ms | A step is at least 60 | 10 of 10 seeds keep the light members' p99, against 7. Half again as large a step everywhere did the same, but tripled the drops with 25 members |
-| A narrow follower that the quorum does not need got time only once it lagged by 250 ms | It gets a quarter of the link's time from a lag of 50 ms | 7 of 8 seeds against 6, which is within the noise |
+| A narrow follower that the quorum does not need got time only once it lagged by 250 ms | It gets a third of the link's time from a lag of 50 ms, and stragglers together count as one recipient | 20 of 20 seeds, for 2% of the throughput. A quarter passed 16, and 18 with that count; a larger allowance for repairs changed nothing. With 25 members some peer is always behind, and a third cost too much (78% of the capacity), so the share falls to a sixth with 45 |
 
 Sending chunks of up to 16 ms as datagrams ended the starved TCP streams, but lowered every seed to 66 to 76% of the capacity.
 
 ## Left, in order
 
-1. A follower that the quorum does not need still falls behind for seconds in about one seed of eight. It could fetch its gap in paced datagrams.
+1. With four members on shallow queues, the follower that the quorum does not need still falls behind for seconds in about one seed of eight. It could fetch its gap in paced datagrams.
 2. Ten narrow members were not run as real processes.

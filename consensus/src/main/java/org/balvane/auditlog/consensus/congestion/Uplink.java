@@ -158,11 +158,6 @@ public final class Uplink {
         return isOwnLinkSaturated() || arePeersSaturated;
     }
 
-    /** Returns whether a part of every quorum claims a saturated link. */
-    public boolean arePeersSaturated() {
-        return arePeersSaturated;
-    }
-
     /** Returns whether this node's messages queue at a limit that every quorum has met, so that a successor's would too. */
     public boolean isQueueAtCommonLimit() {
         return arePeersSaturated && estimator.computeMedianQueueMillis() > CongestionController.QUEUE_THRESHOLD_MILLIS;

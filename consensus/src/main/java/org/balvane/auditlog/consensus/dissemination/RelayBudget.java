@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.dissemination;
 
 import java.util.List;
+import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
@@ -62,10 +63,10 @@ public final class RelayBudget {
         return recipients;
     }
 
-    /** If every quorum has a saturated link, the leader slows down instead. */
+    /** If every quorum has a limited link, the leader slows down instead, and the spare chunks cover its losses. */
     private boolean isOmittedForNarrowLink(int recipient, long height) {
         return (context.self + recipient + height) % NARROW_OMISSION_PERIOD == 0
-                && !uplink.arePeersSaturated()
+                && estimator.getPeerRate() >= CongestionController.UNLIMITED_RATE
                 && (uplink.isSaturated() || estimator.isSaturated(recipient));
     }
 }

@@ -114,7 +114,8 @@ public final class BlockSchedule {
 
     /**
      * Returns when the quorum's links are free of the {@code previous} block, which was cut at {@code cutMillis}. Peers that
-     * lag or are congested get a quarter of the time, and repairs up to half, which bounds what faulty peers can take from limited links.
+     * lag or are congested get a third of the time, or less in a large shard, which nearly always has one. Repairs get
+     * up to half, which bounds what faulty peers can take from limited links.
      */
     long getSendableMillis(long cutMillis, PayloadDescriptor previous) {
         // Each follower receives a chunk from every other node.
@@ -127,7 +128,7 @@ public final class BlockSchedule {
         long liveMillis = now + uplink.getBacklogMillis(Priority.LIVE);
         long freeMillis = Math.clamp(
                 liveMillis + uplink.getBacklogMillis(Priority.REPAIR),
-                cutMillis + sendMillis + (hasStraggler ? sendMillis / 3 : 0),
+                cutMillis + sendMillis + (hasStraggler ? sendMillis / (2 + context.getStragglerLimit()) : 0),
                 cutMillis + 2 * sendMillis);
         // Followers would take a longer gap for a failure.
         return Math.max(
@@ -186,15 +187,17 @@ public final class BlockSchedule {
         return Math.max(minMillis, Math.min(MAX_COLLECTION_MILLIS, Math.round(factor * (double) minMillis)));
     }
 
-    /** Returns the peers with which each node exchanges chunks. */
+    /** Returns the peers with which each node exchanges chunks. Those that fetch blocks instead count as one. */
     private int countFollowers() {
         MemberSet excluded = progress.getPeers(PeerState.LAGGING)
                 .filter(uplink::isPathCongested)
                 .union(progress.getPeers(PeerState.CATCHING_UP))
                 .union(progress.getPeers(PeerState.UNREACHABLE));
+        int stragglerCount =
+                Math.min(1, excluded.intersect(progress.getReachable()).size());
         return Math.max(
                 context.getQuorum() - 1,
-                context.getOtherVoters().subtract(excluded).size());
+                context.getOtherVoters().subtract(excluded).size() + stragglerCount);
     }
 
     /** A peer that is a tick behind on a saturated link would otherwise lag before it got any time. */

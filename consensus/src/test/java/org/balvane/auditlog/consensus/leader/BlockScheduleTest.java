@@ -154,7 +154,7 @@ class BlockScheduleTest {
         long sendMillis = 44L * (10_000 + Message.PACKET_BYTES) / node.uplink.getQuorumRate();
         assertThat(getSendDelayMillis(330_000)).isEqualTo(sendMillis);
         delayPeers(1, 1000);
-        assertThat(getSendDelayMillis(330_000)).isEqualTo(sendMillis + sendMillis / 3);
+        assertThat(getSendDelayMillis(330_000)).isEqualTo(sendMillis + sendMillis / 5);
     }
 
     @Test
