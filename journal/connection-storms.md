@@ -31,8 +31,12 @@ The changes were measured only together. The restart stops all nodes for 13 s, a
 | 4, 2,800 | 71dec37a | Never: 1,844 after 95 s | 80 s | 11,408 |
 | 4, 2,800 | This one | 26 s | 14 s | 0 |
 | 7, 5,040 | This one | 98.7% after 55 s, and no more by 95 s | 35 s | 9,346 |
+| 7, 5,040 | This one, again, at a load average of 57 to 76 | 38 s | 33 s | 2,574 |
+
+**5,040 producers miss the goal of 99% within 30 s here.** In the last run, every failed append timed out during the outage or the recovery from it.
 
 ## Left
 
-1. No run had 45 members, or producers in separate processes, which only the backoff protects.
-2. Producers of one process could share their connections for queries, which would remove half of the handshakes.
+1. In the first run of 5,040, 63 producers had no receipt for 40 s after the others. The cause is unknown, and the second run did not repeat it.
+2. No run had 45 members, or producers in separate processes, which only the backoff protects.
+3. Producers of one process could share their connections for queries, which would remove half of the handshakes.

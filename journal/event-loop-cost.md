@@ -18,8 +18,8 @@ Groups of nine nodes in one shard had different options, and so saw the same blo
 |---|---|---|
 | Poll the sockets at most every 40 µs per member (`CoalescingIoHandler`) | 543 to 493; the loop 408 to 357, its wake-ups 1,262 to 417 a second | Up to 1.8 ms per hop; not measured alone |
 | Twice that interval | 486 to 480 | Dropped: it doubles the delay |
-| `sendmmsg` and `recvmmsg` on reused native memory (`PacketVector`), instead of Netty's channel | Netty's frames had about 3% of the loop's samples, and are gone. Not timed alone | Datagrams need Linux |
-| One or two parity rows without gathering, and no streams in the coder | Encoding a batch fell from 3.1% to 1.0% of the samples, while encrypting it stayed at 3%. Short chunks lost their parity meanwhile, so that overstates it | A second kernel to compile |
+| `sendmmsg` and `recvmmsg` on reused native memory (`PacketVector`), instead of Netty's channel | Netty's frames had about 3% of the loop's samples, and are gone. `MeshBenchmark`, alternately on the shared machine: 0.160, 0.138 and 0.152 cores against 0.161, 0.191 and 0.151, which is within the noise | Datagrams need Linux |
+| One or two parity rows without gathering, and no streams in the coder | Encoding a batch fell from 3.1% to 1.0% of the samples, while encrypting it stayed at 3%. Short chunks lost their parity meanwhile, so that overstates it. `MeshBenchmark` shows no gain: 0.154, 0.129 and 0.162 cores without it | A second kernel to compile |
 | No streams or method handles in `MemberSet.iterator`, `Hash.equals` and `findSample` | Under 1% of the samples; not timed | |
 | The `wan` switch forwards in passes of 0.8 ms | 3.0 cores for 28 blocks a second. Not timed alone; on the shared machine it took 2.3 cores for 8,000 entries/s before, and 1.8 for 12,500 after | A delay is off by up to 0.8 ms, with a mean near zero |
 
@@ -97,7 +97,7 @@ A lower `GCTimeRatio` was rejected by argument: a heap that shrank while idle wo
 
 ## Left, in order
 
-1. Time the socket and the parity kernel alone.
+1. Time the socket and the parity kernel alone on an idle machine, and revert the one that gains nothing.
 2. Send a relayed chunk and its prepare vote in one batch. That saves one of three batches, an estimated 5%, but delays the chunk by the vote's sync, and gives the vote the chunk's loss rate.
 3. Train the cache with loss and an MTU of 1500, and warm the append path before the load comes: a cold start still has seconds of backlog.
 4. Give each node a different segment length, to test and remove the remaining spikes.
