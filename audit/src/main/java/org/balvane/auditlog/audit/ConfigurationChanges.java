@@ -97,12 +97,15 @@ public final class ConfigurationChanges {
         return switch (name) {
             case HistoryPolicy.FULL_COPY_SETTING -> "; nodes code older history and delete its full copies";
             case RetentionPolicy.RETENTION_SETTING ->
-                "; nodes delete coded history for good after "
-                        + Duration.ofMillis(value).toDays() + " days";
+                "; nodes delete coded history for good after " + formatDuration(Duration.ofMillis(value));
             default ->
                 name.startsWith(RetentionPolicy.HOLD_SETTING_PREFIX)
                         ? "; nothing saved from " + Instant.ofEpochMilli(value) + " on is deleted"
                         : "";
         };
+    }
+
+    private static String formatDuration(Duration duration) {
+        return duration.toDays() > 0 ? duration.toDays() + " days" : "only " + duration.toSeconds() + " seconds";
     }
 }

@@ -61,6 +61,10 @@ public final class PolicyOptions {
                     "--range-bytes", rangeBytes, HistoryPolicy.MIN_RANGE_BYTES, HistoryPolicy.MAX_RANGE_BYTES));
         }
         if (retention != null) {
+            if (retention.matches("[0-9]+m")) {
+                throw new FormatException("--retention is '" + retention
+                        + "', which may mean minutes or months; expected s, h, d or y, such as 183d");
+            }
             settings.put(RetentionPolicy.RETENTION_SETTING, parseMillis("--retention", retention));
         }
         for (String name : releasedHolds) {
