@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.CommitVote;
@@ -83,12 +82,6 @@ final class BlockTracer {
                     addContributor(height, Stage.COMMIT_QUORUM, sender, quorum);
                 }
             }
-            case CheckpointVote vote
-            when sender == member ->
-                blocksByHeight
-                        .headMap(vote.checkpoint().height(), true)
-                        .keySet()
-                        .forEach(height -> recordStage(height, Stage.CHECKPOINT_VOTE_SENT));
             default -> {}
         }
     }

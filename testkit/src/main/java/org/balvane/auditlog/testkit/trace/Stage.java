@@ -11,6 +11,5 @@ enum Stage {
     /** The node has validated the block, and synced it and its lock. */
     COMMIT_SENT,
     COMMIT_QUORUM,
-    CHECKPOINT_VOTE_SENT,
     CHECKPOINTED
 }
