@@ -32,6 +32,8 @@ excused the leader, which needed `ThrottleDetector`, which deposed honest leader
 | 45 processes at 5,000/s on one busy machine; the leader throttles and delays: slowest append, one run each | 4.5 s | 3.5 s |
 | `sweep --sample 60 --members 4,4,5,7,7,10,16 --no-recovery`: cases passed; with an election; with a needless handover. Other changes lie between the two builds | 51; 1; 0 | 46; 0; 3. Those three have none since the last fixes, but the sample was not run again. Five others newly miss `light-p99`, which was not traced |
 | Only the leader's link of 7 narrows: elections in 16 runs | 1 | 0 |
+| Schedules with 7 processes on four fully busy cores, so both designs see an overload: `throttling-leader` | Fails: still leads after 10 s | Fails twice, likewise |
+| `narrow-leader-link` | Fails: still leads after 15 s | A handover after 7.4 s, with a wait of 10.9 s; an election after 6.5 s |
 
 **What is lost.** Liars end terms, and get turns. `k` liars win about `k² / (45 - k)` terms an hour, which from `k = 7` exceeds one member's refill. That member then has only escalations, one bundle every few
 seconds, for up to an hour. Streams served it within a second, unless the leader loaded the shard to 30%, which it could always do with entries of its own, and then for good. So the worst case is now
@@ -62,7 +64,8 @@ These changes leave `consensus` about 940 lines shorter, so **the goal of 1,400 
 
 ## Left to do
 
-1. Keep a member that has complained out of the lotteries for an hour. The liars' best rate would fall from 6.3 terms an hour to about 1.6.
-2. Let a node complain for another member's clients, once a liar's client cannot make its own bundles late there.
-3. The false `CENSORSHIP` election of [a run on 45 machines](where-the-time-goes.md) was not reproduced: a busy home node 15 s behind, by its disk or its network, ends no term in either design. A leader short of processors did cause such elections.
-4. Trace a [failover](failover-hops.md) on real machines.
+1. Run the fault schedules, those with 45 members too, on an idle machine.
+2. Keep a member that has complained out of the lotteries for an hour. The liars' best rate would fall from 6.3 terms an hour to about 1.6.
+3. Let a node complain for another member's clients, once a liar's client cannot make its own bundles late there.
+4. The false `CENSORSHIP` election of [a run on 45 machines](where-the-time-goes.md) was not reproduced: a busy home node 15 s behind, by its disk or its network, ends no term in either design. A leader short of processors did cause such elections.
+5. Trace a [failover](failover-hops.md) on real machines.
