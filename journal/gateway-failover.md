@@ -39,6 +39,6 @@ The log held exactly the 200,250 records that were sent. That is one run; a take
 
 ## Left
 
-1. Following reads whole pages. A page with only one producer's entries would cut the standby's traffic to its member's share.
+1. Following reads whole pages. `LogReader.limitDataToMember` would cut the standby's traffic to its member's share.
 2. RELP between two gateways. Its messages have ids, but share a spool with files, whose cursors belong to one machine.
 3. A key that is reused for other entries at the other gateway is not a 422.

@@ -15,6 +15,7 @@ import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.seal.SpooledSeal;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
@@ -149,7 +150,21 @@ final class ForeignEntries {
     private long findFirstIndex() throws IOException, VerificationException, InterruptedException {
         long windowIndex =
                 context.client().findFirstIndexSince(shard, System.currentTimeMillis() - RETRY_WINDOW.toMillis());
+        discardIndexesOfLostLog();
         return Math.max(windowIndex, Math.max(readImportedEnd(), queue.readAppendedEnd()));
+    }
+
+    /** After a disaster recovery the shard may give the indexes that were read already to other entries. */
+    private synchronized void discardIndexesOfLostLog() {
+        ConfigurationChain chain = context.client().getConfigurations();
+        Bytes epochKey = Progress.encodeKey("imported-epoch", queue.getSpool(), shard);
+        if (chain.computeRetainedHeight(shard, (int) database.findNumber(epochKey)) != Long.MAX_VALUE) {
+            database.write(batch -> {
+                batch.putNumber(endKey, 0);
+                queue.discardAppendedEnd(batch);
+                batch.putNumber(epochKey, chain.getEpoch());
+            });
+        }
     }
 
     /** Returns once they are durable. */

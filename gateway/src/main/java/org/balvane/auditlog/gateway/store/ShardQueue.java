@@ -137,6 +137,10 @@ final class ShardQueue {
         return database.findNumber(appendedEndKey);
     }
 
+    void discardAppendedEnd(Database.Batch batch) {
+        batch.putNumber(appendedEndKey, 0);
+    }
+
     /** Returns the end of the entries added so far. Only the spool's writer thread may call it. */
     long getAssignedEnd() {
         return rows.getEndNumber();

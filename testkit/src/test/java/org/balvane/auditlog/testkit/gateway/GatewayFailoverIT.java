@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.RecoveryRunbook;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A caller retries at another gateway of its member, which has its own store. */
 final class GatewayFailoverIT {
-    private static final String KEY = "patient-17";
+    /** It routes to shard 0. */
+    private static final String KEY = "patient-18";
 
     @TempDir
     private Path root;
@@ -113,6 +116,46 @@ final class GatewayFailoverIT {
                     .containsExactly(1, 2, 4, 6, 3, 5, 7);
             assertThat(postRecords(primary, 1, 2, 3, 4, 5, 6, 7).body().lines().map(GatewayFailoverIT::parseIndex))
                     .containsExactly(0L, 1L, 4L, 2L, 5L, 3L, 6L);
+        }
+    }
+
+    @Test
+    void standbyReadsTheIndexesThatADisasterRecoveryReuses() throws Exception {
+        try (GatewayProcess primary = createGateway(0, "primary").start();
+                GatewayProcess standby = createGateway(1, "standby").start()) {
+            Path archive = root.resolve("archive");
+            saveEntry(new AtomicReference<>(primary), "archived");
+            waitUntil("the standby has the receipt", () -> standby.readMetric("receipts_total") > 0);
+            Auditlog.runSuccessfully(
+                    "archive",
+                    "--genesis",
+                    cluster.getDirectory().getGenesisFile(),
+                    "--archive",
+                    archive,
+                    cluster.getDirectory().getMember(0).getDataDirectory(0));
+            Auditlog.runSuccessfully(
+                    "append",
+                    "--client",
+                    cluster.getDirectory().getMember(2).getClientFile(),
+                    "--key",
+                    KEY,
+                    "--receipts",
+                    root.resolve("lost.jsonl"),
+                    Files.writeString(root.resolve("lost.txt"), "lost\n".repeat(10)));
+            // Its takeover reads the whole log, and appends nothing.
+            standby.kill();
+            saveEntry(new AtomicReference<>(standby.start()), "archived");
+            RecoveryRunbook runbook = new RecoveryRunbook(cluster, root);
+            runbook.loseDisks(0, 1, 2, 3);
+            runbook.runOnNode(2, "import", archive).expectExitCode(0);
+            runbook.restartShard(2);
+
+            // Its client has verified a checkpoint that is lost.
+            standby.kill();
+            standby.start();
+            long index = saveEntry(new AtomicReference<>(primary), "later");
+            assertThat(saveEntry(new AtomicReference<>(standby), "later")).isEqualTo(index);
+            assertThat(primary.readOwnEntries(KEY)).containsExactly("archived", "later");
         }
     }
 
