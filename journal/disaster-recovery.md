@@ -42,4 +42,5 @@ Its store would also have answered a retry of a lost record with a dead receipt,
 
 1. Record the coded ranges that cannot be rebuilt in the configuration, and let custody certificates and changes of the members skip them.
 2. A report can name a lock whose block its member withholds. Let a report carry the blocks above its checkpoint.
-3. No model covers the restart.
+3. A running reader keeps a lost checkpoint as its newest in `VerifiedState`. That probably stalled a standby gateway in one run; the cause is not confirmed.
+4. No model covers the restart.
