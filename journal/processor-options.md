@@ -157,4 +157,4 @@ The gap is about equal for all three sizes, so it is not work per entry. The gue
 The gain per node does not reach the shard's figure at high rates. The lower p50 at 30,000/s suggests that it is spent on shorter blocks, but blocks were not counted.
 No leader changed. The driver was not `benchmarks/processor-time`: its timeout was 5 s, and above 13,000/s it left out one member's load and did not compare receipts with the log.
 
-[docs/performance.md](../docs/performance.md#processor-time-per-entry) has the later runs of `2a8c4a8`.
+[docs/performance.md](measurements-of-earlier-releases.md#processor-time-per-entry) has the later runs of `2a8c4a8`.
