@@ -34,6 +34,8 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Fewer tuned constants](tuned-constants.md)
 - [A bare quorum with a slow node](bare-quorum.md)
 - [Clients after an outage](outage-recovery.md)
+- [Complaints replace streams of escalations](complaints.md)
+- [The hops of a leader change](failover-hops.md)
 
 ## Data path and network
 
@@ -55,6 +57,8 @@ Each entry describes the code as it was when the entry was written. The design d
 - [A follower under overload: not reproduced](follower-under-overload.md)
 - [Admission by drain time](admission-by-drain-time.md)
 - [Waits with 14 members down or lying](slower-quorum-collapses-the-window.md)
+- [Thousands of producers that connect at once](connection-storms.md)
+- [Names that move, and datagram paths that a firewall blocks](leaving-a-blocked-path.md)
 
 ## Catch-up
 
@@ -85,6 +89,9 @@ Each entry describes the code as it was when the entry was written. The design d
 - [What the fixes since 95175ef4 cost](cost-of-fixes.md)
 - [What stated identity, rolling upgrades and coded history cost an append](cost-of-ledger-version-4.md)
 - [Naming the member that slows a shard](stage-metrics.md)
+- [Measurements of earlier releases](measurements-of-earlier-releases.md)
+- [What the event loop, the transport and the JVM cost a node](event-loop-cost.md)
+- [Four hops and cheaper blocks, on 45 machines](four-hops-on-45-machines.md)
 
 ## Storage and history
 
@@ -127,6 +134,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Recognizing logrotate's renamecopy](renamecopy-rotation.md)
 - [Losses in followed files and syslog](source-losses.md)
 - [The syslog-ng recipe is removed](syslog-ng-recipe-is-removed.md)
+- [The gateway's cost per record, and a bound for its store](gateway-store-rows.md)
 
 ## Queries and verification
 

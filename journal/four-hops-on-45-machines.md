@@ -22,7 +22,7 @@ Each run had 40 s of load from a cold start, 20 s measured, and then 10 s at 1,0
 | New | Remote | 0.1 | 170 / 299 | 201 | |
 | New | Remote | 0.2 | 175 / none | 234 | 17,138 appends of one member had no receipt |
 
-With the same leader, the new build was 30 to 36 ms faster at the median three times, against one run of 71dec37a, and 44 ms slower once. I expected one genesis to give one leader, but a staggered start can cost the first candidate its term.
+With the same leader, the new build was 31 to 36 ms faster at the median three times, against one run of 71dec37a, and 44 ms slower once. I expected one genesis to give one leader, but a staggered start can cost the first candidate its term.
 
 ## Where the time goes
 
@@ -36,8 +36,8 @@ Mean ms from the nodes' stage histograms in the sixth run, at 38 blocks a second
 | The leader | 17 | 77 | 28 | 122 |
 
 - Inclusion costs 22 ms above the round trip to the leader, of which 13 are half a block interval.
-- At the leader, 31 prepare votes take 77 ms, where the round trip to the 31st node is 70. The commit round then takes 28.
-- So on quiet machines a node is within about 45 ms of four hops, and **the leader's site matters as much as the removed hop**: 45% of the members are 55 ms or more from it.
+- At the leader, 31 prepare votes take 77 ms, where the round trip is 60 ms to the 31st node and 70 to the 32nd. The commit round then takes 28.
+- **The leader's site matters about as much as the removed hop:** 25 of the 45 members are 60 ms or more from this one.
 - A sync took 1 to 2 ms on a quiet machine, and up to 10 on one that lost 1.5 cores. One node was 1.8 s behind, and gaining, at 50 blocks a second.
 
 ## What is worse, or still wrong
