@@ -60,25 +60,25 @@ final class CriteriaMatcher {
         for (int index = 0; index < extraction.events().size(); index++) {
             AuditEvent event = extraction.events().get(index);
             Candidate candidate =
-                    new Candidate(isWhole ? data : event.data(), isWhole ? null : index, event.time(), null);
+                    new Candidate(isWhole ? data : event.data(), isWhole ? null : index, event.time(), List.of());
             compareEvent(EventTree.parse(event), candidate, memberName).forEach(findings::add);
         }
         return findings;
     }
 
     /** Narrows the {@code findings} of a query's keys. */
-    List<Finding> filterFindings(List<Finding> findings) {
+    List<Finding> filterFindings(List<Finding> findings, String memberName) {
         return criteria.isEmpty()
                 ? findings
                 : findings.stream()
                         .flatMap(finding -> finding instanceof Candidate candidate
-                                ? compareEvent(EventTree.parseRecord(candidate.data()), candidate, null)
+                                ? compareEvent(EventTree.parseRecord(candidate.data()), candidate, memberName)
                                 : Stream.of(finding))
                         .toList();
     }
 
-    /** Unless {@code memberName} is null, a match gets the origin of the reference by which it matched. */
-    private Stream<Finding> compareEvent(@Nullable EventTree event, Candidate candidate, @Nullable String memberName) {
+    /** A match gets the origins of the ids by which it matched. */
+    private Stream<Finding> compareEvent(@Nullable EventTree event, Candidate candidate, String memberName) {
         if (event == null) {
             return Stream.of(Caveat.create(Kind.NO_EVENT, null, candidate.time()));
         }
@@ -86,7 +86,7 @@ final class CriteriaMatcher {
                 .anyMatch(criterion -> criterion.findTokens(event, false).isEmpty())) {
             return Stream.of();
         }
-        Origin origin = candidate.origin();
+        List<Origin> origins = new ArrayList<>(candidate.origins());
         for (EventCriterion criterion : criteria) {
             List<Token> tokens = criterion.findTokens(event, true);
             if (tokens.isEmpty()) {
@@ -94,11 +94,8 @@ final class CriteriaMatcher {
                         + criterion.parameter().getLabel();
                 return Stream.of(new Caveat(Kind.AMBIGUOUS, null, detail, candidate.time(), null));
             }
-            if (origin == null && memberName != null && tokens.stream().allMatch(criterion::isUnqualified)) {
-                String server = tokens.getFirst().system();
-                origin = server == null ? new Origin(false, memberName) : new Origin(true, server);
-            }
+            criterion.findOrigin(tokens, memberName).ifPresent(origins::add);
         }
-        return Stream.of(new Candidate(candidate.data(), candidate.eventIndex(), candidate.time(), origin));
+        return Stream.of(new Candidate(candidate.data(), candidate.eventIndex(), candidate.time(), origins));
     }
 }

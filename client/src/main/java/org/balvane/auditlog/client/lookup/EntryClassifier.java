@@ -71,7 +71,7 @@ final class EntryClassifier {
                 // Anybody can copy a tag from the log, and an event can name other patients than that of its tag.
                 findings.add(Caveat.create(Kind.UNOPENED, null, KeyMatcher.ANY_TIME));
                 if (storedKeys.contains(storedKey)) {
-                    findings.add(new Candidate(data, null, null, null));
+                    findings.add(new Candidate(data, null, null, List.of()));
                 }
             }
             case NONE, OPENED, AUTHOR_UNVERIFIED -> {
@@ -94,7 +94,7 @@ final class EntryClassifier {
                 firstPart,
                 matcher.classifyRecord(firstPart.key(), record, memberName).stream()
                         .map(finding -> finding instanceof Candidate whole && whole.eventIndex() == null
-                                ? new Candidate(whole.data(), 0, whole.time(), whole.origin())
+                                ? new Candidate(whole.data(), 0, whole.time(), whole.origins())
                                 : finding)
                         .toList());
     }

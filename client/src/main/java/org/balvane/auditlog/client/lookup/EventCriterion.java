@@ -2,8 +2,10 @@ package org.balvane.auditlog.client.lookup;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
+import java.util.Optional;
 import org.balvane.auditlog.client.event.EventTree;
 import org.balvane.auditlog.client.event.EventTree.Token;
+import org.balvane.auditlog.client.lookup.Finding.Origin;
 import org.balvane.auditlog.format.FormatException;
 
 /**
@@ -49,6 +51,10 @@ public record EventCriterion(Parameter parameter, List<String> values) {
             return this == AGENT || this == AGENT_IDENTIFIER;
         }
 
+        private boolean matchesIds() {
+            return takesReferences || label.endsWith(".identifier");
+        }
+
         public List<String> getPaths() {
             return paths;
         }
@@ -68,13 +74,32 @@ public record EventCriterion(Parameter parameter, List<String> values) {
                 .toList();
     }
 
-    /** Returns whether {@code token} matched a value that names no server, and so could be one of several resources. */
-    boolean isUnqualified(Token token) {
-        return token.isReference()
-                && token.value().contains("/")
-                && values.stream()
+    /** Returns the origin of the matching {@code tokens}, unless they are codes or the query states the server or system of one. */
+    Optional<Origin> findOrigin(List<Token> tokens, String memberName) {
+        if (!parameter.matchesIds() || tokens.stream().anyMatch(this::isQualified)) {
+            return Optional.empty();
+        }
+        Token token = tokens.getFirst();
+        String system = token.system();
+        return values.stream()
+                .filter(value -> matchesValue(token, value, true))
+                .findFirst()
+                .map(value -> new Origin(
+                        parameter.label + "=" + value,
+                        token.value(),
+                        system != null,
+                        system == null ? memberName : system));
+    }
+
+    private boolean isQualified(Token token) {
+        if (!token.isReference()) {
+            return values.stream().anyMatch(value -> !value.equals(token.value()) && matchesValue(token, value, true));
+        }
+        // A reference without a type is a URN, which is unique.
+        return !token.value().contains("/")
+                || values.stream()
                         .map(value -> Token.parseReference(value, null))
-                        .noneMatch(value -> value.system() != null && value.equals(token));
+                        .anyMatch(value -> value.system() != null && value.equals(token));
     }
 
     private boolean matchesValue(Token token, String value, boolean isCertain) {

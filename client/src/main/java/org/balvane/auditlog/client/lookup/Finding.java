@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import java.util.List;
 import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.format.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,16 @@ sealed interface Finding {
     TimeSpan time();
 
     /**
-     * A match, unless it is a copy of another or has an ambiguous {@code origin}.
+     * A match, unless it is a copy of another or one of its {@code origins} is ambiguous.
      *
      * @param eventIndex set if {@code data} is one of the record's several events
-     * @param origin set if the query names a patient without a server, and this is one of possibly several such patients
+     * @param origins one for each part of the query that matched an id which other servers, systems or types may have too
      */
     record Candidate(
             Bytes data,
             @Nullable Integer eventIndex,
             @Nullable TimeSpan time,
-            @Nullable Origin origin) implements Finding {}
+            List<Origin> origins) implements Finding {}
 
     /**
      * A record that is no match, but cannot be ruled out.
@@ -38,6 +39,24 @@ sealed interface Finding {
         }
     }
 
-    /** The namespace of a patient's id: the FHIR server that an event states, or else the member that appended it. */
-    record Origin(boolean isServer, String name) {}
+    /**
+     * The namespace of an id: the FHIR server or the system that an event states, or else the member that appended it.
+     *
+     * @param queryPart the part of the query that matched; origins are compared within it
+     * @param id the id within the namespace, with its type. It is empty for a patient, whose keys all name one person
+     */
+    record Origin(String queryPart, String id, boolean isServer, String name) {
+        static Origin createForPatient(boolean isServer, String name) {
+            return new Origin("patient", "", isServer, name);
+        }
+
+        /** An id without a server means the one that is named in the same way, if there is one. */
+        boolean isAmbiguousBeside(Origin other) {
+            return !equals(other) && (isServer || !other.isServer || !id.equals(other.id));
+        }
+
+        String describe() {
+            return (id.isEmpty() ? "" : id + ": ") + (isServer ? "server " + name : "no server stated");
+        }
+    }
 }

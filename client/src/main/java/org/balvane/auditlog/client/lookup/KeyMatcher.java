@@ -89,7 +89,7 @@ final class KeyMatcher {
         PatientId keyId = PatientId.parse(key.toUtf8());
         return keys.isEmpty()
                 ? criteria.classifyRecord(data, findSource(key, keyId), memberName)
-                : criteria.filterFindings(classifyByKeys(key, keyId, data, memberName));
+                : criteria.filterFindings(classifyByKeys(key, keyId, data, memberName), memberName);
     }
 
     private List<Finding> classifyByKeys(Bytes key, PatientId keyId, Bytes data, String memberName) {
@@ -171,10 +171,10 @@ final class KeyMatcher {
     /** Compares a routing key that the record's content does not explain, and that its writer therefore stated. */
     private @Nullable Finding compareKey(Bytes key, PatientId keyId, Bytes data, @Nullable TimeSpan time) {
         if (keys.contains(key)) {
-            return new Candidate(data, null, time, null);
+            return new Candidate(data, null, time, List.of());
         }
         // Different keys that are not UTF-8 can decode alike.
-        return hasPatientForm(keyId) ? comparePatients(List.of(keyId), data, null, time, null) : null;
+        return hasPatientForm(keyId) ? comparePatients(List.of(keyId), data, null, time, List.of()) : null;
     }
 
     private @Nullable Finding classifyEvent(
@@ -184,7 +184,8 @@ final class KeyMatcher {
                 .map(patient -> patient.server() == null && patient.key().equals(keyId.key()) ? keyId : patient)
                 .toList();
         if (!patients.isEmpty()) {
-            return comparePatients(patients, data, eventIndex, event.time(), new Origin(false, memberName));
+            return comparePatients(
+                    patients, data, eventIndex, event.time(), List.of(Origin.createForPatient(false, memberName)));
         }
         for (PatientId patient : event.patients()) {
             if (subjects.stream().anyMatch(subject -> mayBeSameIdentifier(subject, patient))) {
@@ -203,25 +204,25 @@ final class KeyMatcher {
                 : null;
     }
 
-    /** Each of {@code patients} has the key of a subject, and {@code defaultOrigin} unless it has a server. */
+    /** Each of {@code patients} has the key of a subject, and {@code defaultOrigins} unless it has a server. */
     private @Nullable Finding comparePatients(
             List<PatientId> patients,
             Bytes data,
             @Nullable Integer eventIndex,
             @Nullable TimeSpan time,
-            @Nullable Origin defaultOrigin) {
+            List<Origin> defaultOrigins) {
         Finding finding = null;
         for (PatientId patient : patients) {
             String server = patient.server();
             if (subjects.contains(patient)) {
                 if (server != null || !patient.key().startsWith(PATIENT_PREFIX)) {
-                    return new Candidate(data, eventIndex, time, null);
+                    return new Candidate(data, eventIndex, time, List.of());
                 }
-                finding = new Candidate(data, eventIndex, time, defaultOrigin);
+                finding = new Candidate(data, eventIndex, time, defaultOrigins);
             } else if (finding == null && server == null) {
                 finding = new Caveat(Kind.AMBIGUOUS, null, "no server stated", time, data);
             } else if (finding == null && server != null && !hasStatedServer(patient.key())) {
-                finding = new Candidate(data, eventIndex, time, new Origin(true, server));
+                finding = new Candidate(data, eventIndex, time, List.of(Origin.createForPatient(true, server)));
             }
         }
         return finding;

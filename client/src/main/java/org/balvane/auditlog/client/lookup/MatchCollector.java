@@ -44,11 +44,7 @@ final class MatchCollector {
 
     private record Copy(RecordId id, Bytes key) {}
 
-    private record Deferred(
-            Match match,
-            Copy copy,
-            boolean isEarly,
-            @Nullable Origin origin) {}
+    private record Deferred(Match match, Copy copy, boolean isEarly, List<Origin> origins) {}
 
     private record DeferredCaveat(EntryMetadata entry, RecordId id, Caveat caveat) {}
 
@@ -60,7 +56,7 @@ final class MatchCollector {
     private final List<DeferredCaveat> deferredCaveats = new ArrayList<>();
     private final Map<Hash, Bytes> deferredData = new HashMap<>();
     private final Map<RecordId, Integer> matchCounts = new HashMap<>();
-    private final Set<Origin> origins = new HashSet<>();
+    private final Map<String, Set<Origin>> originsByQueryPart = new HashMap<>();
 
     /** The key whose matches go to the sink at once, in index order, until one of them has to wait. */
     private @Nullable Bytes streamedKey;
@@ -77,8 +73,9 @@ final class MatchCollector {
         streamedKey = routingKeys.size() == 1 ? routingKeys.getFirst() : null;
     }
 
-    /** Notes a patient with a queried id, also outside the period. */
+    /** Notes the origin of a queried id, also outside the period. */
     synchronized void addOrigin(Origin origin) {
+        Set<Origin> origins = originsByQueryPart.computeIfAbsent(origin.queryPart(), _ -> new HashSet<>());
         if (origins.size() < MAX_ORIGIN_COUNT || !origin.isServer()) {
             origins.add(origin);
         }
@@ -96,7 +93,7 @@ final class MatchCollector {
         EntryMetadata metadata = entry.withEventIndex(candidate.eventIndex());
         boolean isOpen = view.isReadable();
         if (streamedKey != null && isInKeyShard && (!isOpen || view.key().equals(streamedKey))) {
-            if (candidate.origin() == null) {
+            if (candidate.origins().isEmpty()) {
                 if (isOpen && matcher.mayRecognizeCopy(candidate.data()) && reserveMemory(0)) {
                     matchCounts.merge(computeId(entry, candidate.data()), 1, Integer::sum);
                 }
@@ -124,7 +121,7 @@ final class MatchCollector {
                 new Match(metadata, new EntryView(view.seal(), shownKey, data)),
                 new Copy(id, key),
                 isEarly,
-                candidate.origin()));
+                candidate.origins()));
     }
 
     /** Notes a part of a record that was searched whole, so that its copies under other keys are no omissions. */
@@ -153,13 +150,14 @@ final class MatchCollector {
                 continue;
             }
             matchCounts.merge(id, 1, Integer::sum);
-            Origin origin = deferred.origin();
-            if (origin == null || isOnlyOrigin(origin)) {
-                matches.add(deferred);
-            } else {
-                String detail = origin.isServer() ? "server " + origin.name() : "no server stated";
-                omissions.addCaveat(deferred.match().metadata(), new Caveat(Kind.AMBIGUOUS, null, detail, null, null));
-            }
+            deferred.origins().stream()
+                    .filter(this::isAmbiguous)
+                    .findFirst()
+                    .ifPresentOrElse(
+                            origin -> omissions.addCaveat(
+                                    deferred.match().metadata(),
+                                    new Caveat(Kind.AMBIGUOUS, null, origin.describe(), null, null)),
+                            () -> matches.add(deferred));
         }
         for (DeferredCaveat deferred : deferredCaveats) {
             if (!matchCounts.containsKey(deferred.id())) {
@@ -180,9 +178,9 @@ final class MatchCollector {
         return earlyMatchCount;
     }
 
-    /** A key without a server means the patient that is named in the same way, if there is one. */
-    private boolean isOnlyOrigin(Origin origin) {
-        return origins.stream().allMatch(other -> other.equals(origin) || (other.isServer() && !origin.isServer()));
+    private boolean isAmbiguous(Origin origin) {
+        return originsByQueryPart.getOrDefault(origin.queryPart(), Set.of()).stream()
+                .anyMatch(origin::isAmbiguousBeside);
     }
 
     private synchronized boolean deferCaveat(EntryMetadata entry, RecordId id, Caveat caveat) {

@@ -221,9 +221,7 @@ public final class ShardSearch {
 
     private void addCandidate(EntryMetadata entry, Classification classification, Candidate candidate)
             throws IOException, InterruptedException {
-        if (candidate.origin() != null) {
-            collector.addOrigin(candidate.origin());
-        }
+        candidate.origins().forEach(collector::addOrigin);
         if (!mayBeInEventPeriod(entry, candidate.time())) {
             return;
         }

@@ -64,6 +64,16 @@ final class FhirSearchIT {
         events.add(createEvent("unrelated", 5, "Practitioner/10", List.of("Patient/170")));
         events.add(createEvent("server-a", 5, "https://a/fhir/Practitioner/twin", List.of("Patient/a")));
         events.add(createEvent("server-b", 5, "https://b/fhir/Practitioner/twin", List.of("Patient/b")));
+        events.add(createEvent("shared-a", 5, "https://a/fhir/Practitioner/pair", List.of("Patient/shared")));
+        events.add(createEvent("shared-b", 5, "https://b/fhir/Practitioner/pair", List.of("Patient/shared")));
+        events.add(createEvent("person", 5, "Practitioner/same", List.of("Patient/typed")));
+        events.add(createEvent("machine", 5, "Device/same", List.of("Patient/typed")));
+        for (String system : List.of("east", "west")) {
+            events.add(createEvent(system, 5, "AGENT", List.of("Patient/badge"))
+                    .replace(
+                            "\"reference\":\"AGENT\"",
+                            "\"identifier\":{\"system\":\"urn:" + system + "\",\"value\":\"55\"}"));
+        }
         events.add(createEvent(
                 "bulk",
                 26,
@@ -160,6 +170,13 @@ final class FhirSearchIT {
             agent=Practitioner/bundled;                              in-bundle;             provably complete
             agent=https://a/fhir/Practitioner/twin;                  server-a;              provably complete
             agent=Practitioner/twin;                                 '';                    may be about another person
+            agent=Practitioner/twin&patient=a;                       server-a;              provably complete
+            agent=Practitioner/pair&patient=shared;                  '';                    may be about another person
+            agent=https://b/fhir/Practitioner/pair&patient=shared;   shared-b;              provably complete
+            agent=same;                                              '';                    may be about another person
+            agent=Device/same&patient=typed;                         machine;               provably complete
+            agent.identifier=55&patient=badge;                       '';                    may be about another person
+            agent.identifier=urn:west%7C55;                          west;                  provably complete
             agent=Practitioner/text;                                 '';                    no well-formed audit events
             agent=absent;                                            '';                    provably complete
             patient=Patient/text;                                    '';                    1 of the matches are no audit events
