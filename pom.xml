@@ -18,6 +18,7 @@
     <module>client</module>
     <module>gateway</module>
     <module>audit</module>
+    <module>archive</module>
     <module>launcher</module>
     <module>history</module>
     <module>loadgen</module>

@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
       <artifactId>auditlog-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

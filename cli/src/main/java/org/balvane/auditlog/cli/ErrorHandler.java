@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.archive.ArchiveRefusalException;
 import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.UnknownEpochException;
@@ -62,7 +63,7 @@ public final class ErrorHandler
             case CommandException failure -> failure.getExitCode();
             case UnknownEpochException _, PrunedException _ -> ExitCode.BAD_INPUT;
             case VerificationException _, HistoryUnavailableException _ -> ExitCode.VERIFICATION_FAILED;
-            case FormatException _, FileSystemException _ -> ExitCode.BAD_INPUT;
+            case FormatException _, FileSystemException _, ArchiveRefusalException _ -> ExitCode.BAD_INPUT;
             case IOException _, TimeoutException _ -> ExitCode.UNAVAILABLE;
             default -> ExitCode.INTERNAL_ERROR;
         };

@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import org.balvane.auditlog.format.Bytes;
 
-/** A store of files outside a data directory; {@link ArchiveListing} interprets them. Its {@code toString} is its location. Thread-safe. */
+/** A store of files outside a data directory. Its {@code toString} is its location. Thread-safe. */
 public interface Archive extends Closeable {
     /** A listed file. Its {@code version} changes whenever the file is written. */
     record StoredFile(String key, long size, String version) {}
@@ -37,6 +38,12 @@ public interface Archive extends Closeable {
 
     /** Stores {@code source} atomically and durably. Returns false, and changes nothing, if {@code key} exists. */
     boolean upload(String key, Path source) throws IOException;
+
+    /** Like {@link #upload}, but replaces an existing file. */
+    void replaceFile(String key, Path source) throws IOException;
+
+    /** Reads a part of a file, which no cache of this process holds. A part beyond its end is an error, or is returned shorter. */
+    Bytes readRange(String key, long offset, int length) throws IOException;
 
     /** Creates or replaces a file atomically and durably. */
     void writeFile(String key, byte[] content) throws IOException;

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.format.Bytes;
 
 /** An archive in a local or mounted directory. */
 public final class DirectoryArchive implements Archive {
@@ -34,7 +35,7 @@ public final class DirectoryArchive implements Archive {
         this(new Disk(), root);
     }
 
-    DirectoryArchive(Disk disk, Path root) throws IOException {
+    public DirectoryArchive(Disk disk, Path root) throws IOException {
         this.disk = disk;
         this.root = root.toAbsolutePath().normalize();
         Path existing = this.root;
@@ -81,12 +82,22 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
+    public void replaceFile(String key, Path source) throws IOException {
+        try (InputStream content = Files.newInputStream(source)) {
+            replaceContent(key, content);
+        }
+    }
+
+    @Override
     public void writeFile(String key, byte[] content) throws IOException {
-        Path target = root.resolve(key);
-        storeFile(target, new ByteArrayInputStream(content), temporary -> {
-            disk.rename(temporary, target);
-            return true;
-        });
+        replaceContent(key, new ByteArrayInputStream(content));
+    }
+
+    @Override
+    public Bytes readRange(String key, long offset, int length) throws IOException {
+        try (ReadableFile input = ReadableFile.open(root.resolve(key))) {
+            return input.read(offset, length);
+        }
     }
 
     @Override
@@ -177,6 +188,14 @@ public final class DirectoryArchive implements Archive {
     @Override
     public String toString() {
         return root.toString();
+    }
+
+    private void replaceContent(String key, InputStream content) throws IOException {
+        Path target = root.resolve(key);
+        storeFile(target, content, temporary -> {
+            disk.rename(temporary, target);
+            return true;
+        });
     }
 
     /** Returns the path of {@code key}. */

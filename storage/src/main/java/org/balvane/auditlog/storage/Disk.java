@@ -18,7 +18,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 
 /** Every operation that modifies a data directory, and the reads that judge damage. Tests override these to fail or tear them. */
-class Disk {
+public class Disk {
     /** The alignment of the buffer, offset and length of a direct write. */
     static final int PAGE_BYTES = 4096;
 
@@ -72,7 +72,7 @@ class Disk {
         }
     }
 
-    FileChannel open(Path path, OpenOption... options) throws IOException {
+    public FileChannel open(Path path, OpenOption... options) throws IOException {
         return FileChannel.open(path, options);
     }
 
@@ -81,21 +81,21 @@ class Disk {
         return open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT);
     }
 
-    void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+    public void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
         for (long position = offset; buffer.hasRemaining(); ) {
             position += channel.write(buffer, position);
         }
     }
 
-    void sync(FileChannel channel) throws IOException {
+    public void sync(FileChannel channel) throws IOException {
         channel.force(false);
     }
 
-    void truncate(FileChannel channel, long length) throws IOException {
+    public void truncate(FileChannel channel, long length) throws IOException {
         channel.truncate(length);
     }
 
-    void syncDirectory(Path directory) throws IOException {
+    public void syncDirectory(Path directory) throws IOException {
         AtomicFiles.syncDirectory(directory);
     }
 
@@ -131,12 +131,12 @@ class Disk {
         syncDirectory(directory);
     }
 
-    void delete(Path path) throws IOException {
+    public void delete(Path path) throws IOException {
         Files.deleteIfExists(path);
     }
 
     /** Creates {@code directory} and its parents durably. */
-    final void createDirectories(Path directory) throws IOException {
+    public final void createDirectories(Path directory) throws IOException {
         Path parent = getParent(directory);
         if (!Files.isDirectory(parent)) {
             createDirectories(parent);
@@ -146,7 +146,7 @@ class Disk {
     }
 
     /** Renames a synced file durably. */
-    final void publish(Path source, Path target) throws IOException {
+    public final void publish(Path source, Path target) throws IOException {
         rename(source, target);
         syncDirectory(getParent(target));
     }

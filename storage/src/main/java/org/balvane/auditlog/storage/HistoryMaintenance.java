@@ -167,7 +167,7 @@ public final class HistoryMaintenance {
         catalog.reloadListing();
         for (long next = catalog.getExpiredHeight() + 1; ; ) {
             long height = next;
-            SegmentCatalog.Segment segment = catalog.query(() -> Optional.ofNullable(catalog.findCeiling(height)))
+            SegmentAccess.Segment segment = catalog.query(() -> Optional.ofNullable(catalog.findCeiling(height)))
                     .orElse(null);
             if (segment == null) {
                 survey = new Survey(height - 1, ranges);
@@ -488,7 +488,7 @@ public final class HistoryMaintenance {
         }
     }
 
-    private SegmentIndex openIndex(SegmentCatalog.Segment segment) throws IOException {
+    private SegmentIndex openIndex(SegmentAccess.Segment segment) throws IOException {
         try {
             return catalog.getIndex(segment);
         } catch (IndexFile.DamagedIndexException e) {

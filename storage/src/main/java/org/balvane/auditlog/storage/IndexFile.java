@@ -18,7 +18,7 @@ import org.balvane.auditlog.format.Origin;
  * The index of a sealed segment: the segment's START record, an INDEX record with the last checkpoint and the table
  * sizes, and then the tables, in checksummed pages that are read on demand.
  */
-final class IndexFile {
+public final class IndexFile {
     private static final int PAGE_VALUE_COUNT = Disk.PAGE_BYTES / Long.BYTES - 1;
     private static final int CACHED_PAGE_COUNT = 16;
 
@@ -28,7 +28,7 @@ final class IndexFile {
     private final LruCache<Integer, ByteBuffer> pages = new LruCache<>(CACHED_PAGE_COUNT);
 
     /** The index file is missing or damaged. */
-    static final class DamagedIndexException extends RuntimeException {
+    public static final class DamagedIndexException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         DamagedIndexException(Path path, Exception cause) {
@@ -68,12 +68,13 @@ final class IndexFile {
     }
 
     /** This method and the tables of its result throw {@link DamagedIndexException}. */
-    static SegmentIndex open(Path path, Origin origin, SegmentRange range) {
+    public static SegmentIndex open(Path path, Origin origin, SegmentRange range) {
         return open(path, () -> ReadableFile.open(path), origin, range);
     }
 
     /** Reads through {@code opener}; {@code path} only names the file in messages. */
-    static SegmentIndex open(Path path, LruCache.Loader<ReadableFile> opener, Origin origin, SegmentRange range) {
+    public static SegmentIndex open(
+            Path path, LruCache.Loader<ReadableFile> opener, Origin origin, SegmentRange range) {
         try (ReadableFile input = opener.load()) {
             SegmentStart start = SegmentStart.read(input);
             start.checkOrigin(path, origin);

@@ -69,7 +69,7 @@ final class LocalSegments implements SegmentAccess {
     }
 
     @Override
-    public <T> T readFile(SegmentCatalog.Segment segment, long lastOffset, FileQuery<T> query) throws IOException {
+    public <T> T readFile(SegmentAccess.Segment segment, long lastOffset, FileQuery<T> query) throws IOException {
         LogPosition position = new LogPosition(segment.range().firstHeight() - 1, lastOffset);
         if (segment.openIndex() != null && !writer.getSyncedPosition().isAfter(position)) {
             throw new UnwrittenRecordException(position);
@@ -83,7 +83,7 @@ final class LocalSegments implements SegmentAccess {
         long expiredHeight = catalog.getExpiredHeight();
         try {
             return catalog.query(() -> {
-                SegmentCatalog.Segment segment = findSegment(height);
+                SegmentAccess.Segment segment = findSegment(height);
                 return query.run(segment, catalog.getIndex(segment));
             });
         } catch (UnwrittenRecordException e) {
@@ -97,9 +97,9 @@ final class LocalSegments implements SegmentAccess {
         }
     }
 
-    private SegmentCatalog.Segment findSegment(long height) throws IOException {
+    private SegmentAccess.Segment findSegment(long height) throws IOException {
         SegmentIndex newest = catalog.getNewestIndex();
-        SegmentCatalog.Segment segment =
+        SegmentAccess.Segment segment =
                 newest == null || height < 1 || height > newest.end().header().height()
                         ? null
                         : catalog.findCeiling(height);

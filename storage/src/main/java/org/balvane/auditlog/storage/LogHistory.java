@@ -43,8 +43,8 @@ public final class LogHistory implements SubtreeSource {
 
     private record Subtree(int level, long index) {}
 
-    LogHistory(SegmentAccess segments, RecentBlocks recentBlocks) {
-        this(segments, recentBlocks, () -> CodedHistory.NONE);
+    public LogHistory(SegmentAccess segments) {
+        this(segments, new RecentBlocks(), () -> CodedHistory.NONE);
     }
 
     LogHistory(SegmentAccess segments, RecentBlocks recentBlocks, Supplier<CodedHistory> coded) {

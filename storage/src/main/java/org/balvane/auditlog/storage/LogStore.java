@@ -134,7 +134,7 @@ public final class LogStore implements Closeable {
         VoteFile.create(disk, layout, new VoteSlot(origin, member, true, LogPosition.ZERO, Bytes.EMPTY));
     }
 
-    static LogStore open(
+    public static LogStore open(
             Disk disk, Path directory, Origin origin, int member, long segmentBytes, StoreListener listener)
             throws IOException {
         FormatException.checkRange("segment size in bytes", segmentBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);

@@ -5,9 +5,12 @@ import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the segments of a {@link LogHistory} and reads from them. A missing or damaged one is a {@link HistoryUnavailableException}. */
-interface SegmentAccess {
+public interface SegmentAccess {
+    /** A segment; {@code openIndex} is null if it is sealed. */
+    record Segment(SegmentRange range, @Nullable SegmentIndex openIndex) {}
+
     interface Query<T> {
-        T run(SegmentCatalog.Segment segment, SegmentIndex index) throws IOException;
+        T run(Segment segment, SegmentIndex index) throws IOException;
     }
 
     interface FileQuery<T> {
@@ -27,7 +30,7 @@ interface SegmentAccess {
     <T> T queryCeiling(long height, Query<T> query);
 
     /** Opens the file of {@code segment} once it holds the record at {@code lastOffset}. */
-    <T> T readFile(SegmentCatalog.Segment segment, long lastOffset, FileQuery<T> query) throws IOException;
+    <T> T readFile(Segment segment, long lastOffset, FileQuery<T> query) throws IOException;
 
     /** Runs {@code query} on the segment that holds {@code height}. */
     default <T> T query(long height, Query<T> query) {

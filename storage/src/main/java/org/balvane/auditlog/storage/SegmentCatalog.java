@@ -16,6 +16,7 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.storage.SegmentAccess.Segment;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +43,6 @@ final class SegmentCatalog {
     private volatile Caches caches = new Caches();
     private final AtomicLong expiredHeight = new AtomicLong();
     private final AtomicLong expiredSize = new AtomicLong();
-
-    /** A segment; {@code openIndex} is null if it is sealed. */
-    record Segment(SegmentRange range, @Nullable SegmentIndex openIndex) {}
 
     /** Replaced as a whole on every change, so that a load that overlapped with the change is discarded. */
     private static final class Caches {

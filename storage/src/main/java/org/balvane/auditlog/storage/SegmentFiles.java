@@ -73,7 +73,7 @@ public final class SegmentFiles {
     }
 
     /** Writes a segment of {@code start} and those blocks and checkpoints of the sealed {@code source} that follow it. */
-    static void copyTail(Path source, SegmentStart start, Path target) throws IOException {
+    public static void copyTail(Path source, SegmentStart start, Path target) throws IOException {
         try (ReadableFile input = ReadableFile.open(source);
                 OutputStream stream = new BufferedOutputStream(Files.newOutputStream(target))) {
             RecordOutput output = bytes -> stream.write(bytes.array(), bytes.offset(), bytes.length());

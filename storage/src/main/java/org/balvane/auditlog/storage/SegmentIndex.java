@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param blocksEndOffset the end of the last block's record; sealing may remove everything after it
  * @param sorted whether the postings are sorted
  */
-record SegmentIndex(
+public record SegmentIndex(
         @Nullable CertifiedHeader start,
         MerkleFrontier startFrontier,
         CertifiedHeader end,
@@ -50,7 +50,7 @@ record SegmentIndex(
     }
 
     /** Throws {@link FormatException} unless {@code header} is that of the committed block at {@code height}. */
-    void checkHeader(long height, BlockHeader header) {
+    public void checkHeader(long height, BlockHeader header) {
         if (getTable(IndexTable.BLOCKS).get(4 * (int) (height - getFirstHeight()) + 1)
                 != header.computeHash().word0()) {
             throw new FormatException("the block at height " + height + " does not match the index");
@@ -104,7 +104,7 @@ record SegmentIndex(
     }
 
     /** Returns, in order, the leaves whose routing key has the checksum of {@code key}. */
-    LongStream findKeyCandidates(Bytes key) {
+    public LongStream findKeyCandidates(Bytes key) {
         return findRows(IndexTable.KEYS, key)
                 .mapToLong(row -> startFrontier.size() + row)
                 .filter(index -> index < end.header().treeSize());

@@ -90,7 +90,7 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
         return getBucketName(getBucket(lastHeight)) + "/" + getFileName(extension);
     }
 
-    String getFileName(String extension) {
+    public String getFileName(String extension) {
         return String.format(
                 Locale.ROOT, "%012d-%012d-%015d-%015d.%s", firstHeight, lastHeight, firstIndex, endIndex, extension);
     }

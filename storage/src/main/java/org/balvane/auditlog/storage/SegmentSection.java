@@ -19,7 +19,7 @@ import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** A segment with its index, for the duration of one query of {@code segments}. */
-record SegmentSection(SegmentAccess segments, SegmentCatalog.Segment segment, SegmentIndex index)
+record SegmentSection(SegmentAccess segments, SegmentAccess.Segment segment, SegmentIndex index)
         implements HistorySection {
     private static final int TARGET_RANGE_BYTES = 8 * 1024 * 1024;
 

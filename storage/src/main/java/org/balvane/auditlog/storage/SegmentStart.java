@@ -12,8 +12,8 @@ import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
 
 /** The first record of a segment and of its index: the state before the first block, or null for genesis. */
-record SegmentStart(Origin origin, @Nullable Snapshot snapshot) implements Encodable {
-    static SegmentStart read(ReadableFile input) throws IOException {
+public record SegmentStart(Origin origin, @Nullable Snapshot snapshot) implements Encodable {
+    public static SegmentStart read(ReadableFile input) throws IOException {
         return DiskRecord.Frame.read(input, 0)
                 .decodeBody(
                         input,
@@ -22,7 +22,7 @@ record SegmentStart(Origin origin, @Nullable Snapshot snapshot) implements Encod
                                 new SegmentStart(Origin.readFrom(decoder), decoder.readNullable(Snapshot::readFrom)));
     }
 
-    static SegmentStart read(Path path) throws IOException {
+    public static SegmentStart read(Path path) throws IOException {
         try (ReadableFile input = ReadableFile.open(path)) {
             return read(input);
         }
@@ -41,7 +41,7 @@ record SegmentStart(Origin origin, @Nullable Snapshot snapshot) implements Encod
         return snapshot == null ? MerkleFrontier.EMPTY : snapshot.frontier();
     }
 
-    void checkOrigin(Path path, Origin expectedOrigin) throws FileSystemException {
+    public void checkOrigin(Path path, Origin expectedOrigin) throws FileSystemException {
         if (!origin.equals(expectedOrigin)) {
             throw new FileSystemException(
                     path.toString(), null, "the segment belongs to " + origin + "; expected " + expectedOrigin);

@@ -34,12 +34,12 @@ class ArchivingTest {
         List<Path> syncedPaths = new ArrayList<>();
         Disk disk = new Disk() {
             @Override
-            void sync(FileChannel channel) {
+            public void sync(FileChannel channel) {
                 syncedPaths.add(file);
             }
 
             @Override
-            void syncDirectory(Path path) {
+            public void syncDirectory(Path path) {
                 syncedPaths.add(path);
             }
         };
@@ -62,7 +62,7 @@ class ArchivingTest {
         Path file = Files.writeString(directory.resolve(UUID.randomUUID() + ".locked.tmp"), "content");
         Disk disk = new Disk() {
             @Override
-            void delete(Path path) throws IOException {
+            public void delete(Path path) throws IOException {
                 throw new AccessDeniedException(path.toString());
             }
         };
@@ -77,7 +77,7 @@ class ArchivingTest {
         SegmentFile segment = TestStore.writeAll(directory, chain).getFirst();
         Disk fullDisk = new CachedDisk() {
             @Override
-            void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+            public void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
                 if (Files.exists(segment.path())) {
                     throw new IOException("No space left on device");
                 }

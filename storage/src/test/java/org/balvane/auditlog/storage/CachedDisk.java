@@ -13,8 +13,8 @@ class CachedDisk extends Disk {
     }
 
     @Override
-    void sync(FileChannel channel) throws IOException {}
+    public void sync(FileChannel channel) throws IOException {}
 
     @Override
-    void syncDirectory(Path directory) throws IOException {}
+    public void syncDirectory(Path directory) throws IOException {}
 }

@@ -85,7 +85,7 @@ final class CrashingDisk extends CachedDisk implements Closeable {
     }
 
     @Override
-    synchronized FileChannel open(Path path, OpenOption... options) throws IOException {
+    public synchronized FileChannel open(Path path, OpenOption... options) throws IOException {
         countOperation();
         FileChannel channel = super.open(path, options);
         if (!files.containsKey(path)) {
@@ -98,7 +98,7 @@ final class CrashingDisk extends CachedDisk implements Closeable {
     }
 
     @Override
-    synchronized void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+    public synchronized void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
         if (remainingCount == 0) {
             super.write(
                     channel, buffer.slice(0, random.nextInt(buffer.remaining() / PAGE_BYTES + 1) * PAGE_BYTES), offset);
@@ -108,20 +108,20 @@ final class CrashingDisk extends CachedDisk implements Closeable {
     }
 
     @Override
-    synchronized void sync(FileChannel channel) throws IOException {
+    public synchronized void sync(FileChannel channel) throws IOException {
         countOperation();
         FileModel file = filesByChannel.get(channel);
         file.synced = file.readCurrent();
     }
 
     @Override
-    synchronized void truncate(FileChannel channel, long length) throws IOException {
+    public synchronized void truncate(FileChannel channel, long length) throws IOException {
         countOperation();
         super.truncate(channel, length);
     }
 
     @Override
-    synchronized void syncDirectory(Path directory) throws IOException {
+    public synchronized void syncDirectory(Path directory) throws IOException {
         countOperation();
         while (unsyncedChanges.stream().anyMatch(change -> change.directory().equals(directory))) {
             unsyncedChanges.removeFirst().apply().run();
@@ -147,7 +147,7 @@ final class CrashingDisk extends CachedDisk implements Closeable {
     }
 
     @Override
-    synchronized void delete(Path path) throws IOException {
+    public synchronized void delete(Path path) throws IOException {
         countOperation();
         super.delete(path);
         files.remove(path);

@@ -15,7 +15,7 @@ class DirectWriteCheckTest {
     private static Disk createDisk(int blockBytes) {
         return new CachedDisk() {
             @Override
-            void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+            public void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
                 if (buffer.remaining() % blockBytes != 0) {
                     throw new IOException("unaligned write");
                 }

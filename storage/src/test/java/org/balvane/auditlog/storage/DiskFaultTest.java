@@ -71,13 +71,13 @@ class DiskFaultTest {
             private long keptBytes;
 
             @Override
-            void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+            public void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
                 keptBytes += buffer.isDirect() ? 0 : buffer.remaining();
                 super.write(channel, buffer, offset);
             }
 
             @Override
-            void sync(FileChannel channel) throws IOException {
+            public void sync(FileChannel channel) throws IOException {
                 long usedBytes = keptBytes + segment.toFile().length();
                 for (Path file : Disk.list(layout.getTemporaryDirectory())) {
                     usedBytes += file.toFile().length();

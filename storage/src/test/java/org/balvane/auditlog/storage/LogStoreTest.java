@@ -180,7 +180,7 @@ class LogStoreTest {
         Semaphore resume = new Semaphore(0);
         Disk disk = new Disk() {
             @Override
-            void sync(FileChannel channel) throws IOException {
+            public void sync(FileChannel channel) throws IOException {
                 if (stalled.get() && Thread.currentThread().getName().equals("log-writer")) {
                     resume.acquireUninterruptibly();
                 }

@@ -33,14 +33,15 @@ final class ArchitectureTest {
         "storage, format",
         "transport, format",
         "custody, format ledger storage",
-        "node, format ledger consensus storage custody transport",
+        "node, format ledger consensus storage custody archive transport",
         "client, format transport",
         "gateway, format transport client",
         "audit, format ledger storage custody",
+        "archive, format ledger storage audit",
         "launcher, format storage transport node client gateway",
         "history, history",
         "loadgen, format transport client gateway launcher history",
-        "cli, format ledger consensus storage custody transport node client gateway audit launcher loadgen",
+        "cli, format ledger consensus storage custody transport node client gateway audit archive launcher loadgen",
     })
     void moduleUsesOnlyItsDependencies(String module, String dependencies) {
         String[] allowedPackages = getPackages((module + " " + dependencies).split(" ", -1));

@@ -8,6 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.archive.NodeExpiries;
+import org.balvane.auditlog.archive.S3Archive;
+import org.balvane.auditlog.archive.ShardTransfer;
+import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.CommandException;
@@ -138,7 +142,7 @@ public final class ArchiveCommand implements Callable<Integer> {
                     .reduce((first, second) -> second.lastHeight() > first.lastHeight() ? second : first)
                     .orElseThrow()));
         }
-        failures.addAll(transfer.listFailures());
+        failures.addAll(TransferFailures.convertFailures(transfer));
         if (undecidedHeight > 0) {
             return;
         }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.balvane.auditlog.archive.S3Archive;
+import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.cli.source.ArchiveSource;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.cli.verify.GenesisOption;

@@ -7,12 +7,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.archive.ArchiveListing;
+import org.balvane.auditlog.archive.ShardTransfer;
+import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DirectoryArchive;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -93,7 +95,7 @@ public final class DownloadCommand implements Callable<Integer> {
                         listing.getExpectedRange(),
                         copyExpiries.isEmpty() ? null : copyExpiries.getLast(),
                         spec.commandLine().getOut());
-                failures.addAll(transfer.listFailures());
+                failures.addAll(TransferFailures.convertFailures(transfer));
                 if (!gaps.isEmpty()) {
                     failures.add(createGapFailure(shard, gaps.getFirst()));
                 }

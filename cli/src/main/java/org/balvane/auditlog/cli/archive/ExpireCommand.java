@@ -10,6 +10,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.archive.ArchiveListing;
+import org.balvane.auditlog.archive.ArchiveRefusalException;
+import org.balvane.auditlog.archive.DeletionLock;
+import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.membership.MemberOption;
@@ -22,8 +26,6 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.RetentionPolicy;
-import org.balvane.auditlog.storage.ArchiveListing;
-import org.balvane.auditlog.storage.DeletionLock;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,8 @@ public final class ExpireCommand implements Callable<Integer> {
         }
         try (VerifiedArchive archive = options.open()) {
             for (int shard : archive.selectShards(selectedShard)) {
-                try (ArchivedShard source = archive.openShard(shard)) {
+                try (ArchivedShard source =
+                        ArchivedShard.open(archive.getStore(), archive.getGenesis(), shard, _ -> {})) {
                     spec.commandLine().getOut().println("shard " + shard + ": " + expireShard(archive, source));
                 }
             }
@@ -218,7 +221,7 @@ public final class ExpireCommand implements Callable<Integer> {
                     if (names.isEmpty()) {
                         archive.deleteFile(file.getKey());
                     }
-                } catch (CommandException | FileSystemException e) {
+                } catch (ArchiveRefusalException | FileSystemException e) {
                     return recordKeptSegments(
                             ExitCode.BAD_INPUT,
                             expiry,

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.balvane.auditlog.archive.ArchiveListing;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.lookup.Lookup;
@@ -20,7 +21,6 @@ import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
+import org.balvane.auditlog.archive.ArchivedSegments;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.client.EntryMetadata;
@@ -16,7 +17,6 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.storage.ArchivedSegments;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 

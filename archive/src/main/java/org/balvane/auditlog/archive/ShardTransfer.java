@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.archive;
+package org.balvane.auditlog.archive;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,17 +12,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.audit.VerifiedSegment;
-import org.balvane.auditlog.cli.CommandException;
-import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.Expiry;
-import org.balvane.auditlog.storage.ScrubCursor;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Adds segments of one shard to an archive, and tracks which of the archive's segments are verified and lie on one chain. A
  * segment that fails does not stop the others.
  */
-final class ShardTransfer {
+public final class ShardTransfer {
     /** A run scrubs this many bytes of the segments that earlier runs verified, or as many as it copies if that is more. */
     private static final long MIN_SCRUBBED_BYTES = 256 << 20;
 
@@ -49,18 +45,19 @@ final class ShardTransfer {
     private final Set<SegmentRange> unreadRanges = new HashSet<>();
 
     /** Returns the header that ends the source's own segment of {@code range}, or null if it is not known. */
-    interface SourceIndex {
+    public interface SourceIndex {
         @Nullable
         BlockHeader findLastHeader(SegmentRange range);
     }
 
     /** Passes a verified copy of one segment to {@code user}. */
-    interface Source {
+    public interface Source {
         void supplyCopy(VerifiedArchive.CopyUser user) throws IOException, VerificationException;
     }
 
-    /**  Throws {@link CommandException} if the archive holds another log. */
-    ShardTransfer(VerifiedArchive target, int shard, SourceIndex sourceIndex, PrintWriter progress) throws IOException {
+    /**  Throws {@link ArchiveRefusalException} if the archive holds another log. */
+    public ShardTransfer(VerifiedArchive target, int shard, SourceIndex sourceIndex, PrintWriter progress)
+            throws IOException {
         this.target = target;
         this.shard = shard;
         this.progress = progress;
@@ -82,29 +79,27 @@ final class ShardTransfer {
             }
         }
         if (verifiedRanges.isEmpty() && listing.isForeignTo(origin)) {
-            throw new CommandException(
-                    ExitCode.BAD_INPUT,
-                    Archive.getPrefix(shard) + " in " + target
-                            + " holds the log of another cluster or shard; expected that of " + origin);
+            throw new ArchiveRefusalException(Archive.getPrefix(shard) + " in " + target
+                    + " holds the log of another cluster or shard; expected that of " + origin);
         }
     }
 
-    ArchiveListing getListing() {
+    public ArchiveListing getListing() {
         return listing;
     }
 
-    boolean isVerified(SegmentRange range) {
+    public boolean isVerified(SegmentRange range) {
         return verifiedRanges.contains(range);
     }
 
     /** Returns whether verified segments with other bounds hold {@code range}, as they do after a node has fetched its history again. */
-    boolean isCoveredByOthers(SegmentRange range) {
+    public boolean isCoveredByOthers(SegmentRange range) {
         return listing.findSegment(range) == null
                 && !range.findCover(verifiedRanges).isEmpty();
     }
 
     /** Fails the transfer if the archive's chain lacks {@code header}, the source's own at the end of one of its segments. */
-    void checkHeader(BlockHeader header) throws IOException {
+    public void checkHeader(BlockHeader header) throws IOException {
         try {
             requireHeader(header);
         } catch (VerificationException | ColdStorageException e) {
@@ -113,7 +108,7 @@ final class ShardTransfer {
     }
 
     /** Copies a segment unless the archive has a file of that name, which is never replaced. */
-    void copySegment(SegmentRange range, Source source) throws IOException {
+    public void copySegment(SegmentRange range, Source source) throws IOException {
         if (listing.findSegment(range) != null) {
             return;
         }
@@ -135,7 +130,7 @@ final class ShardTransfer {
     }
 
     /** Verifies the segments that were in the archive already, and scrubs the next of those whose present version has been verified before. */
-    void verifyExistingSegments() throws IOException {
+    public void verifyExistingSegments() throws IOException {
         for (SegmentRange range : listing.listSegments()) {
             try {
                 if (!verifiedRanges.contains(range)) {
@@ -165,7 +160,8 @@ final class ShardTransfer {
      * @param verb says what happened to the copied segments
      * @param expiry excuses the gaps that it covers
      */
-    List<SegmentRange> printVerdict(String verb, SegmentRange expected, @Nullable Expiry expiry, PrintWriter output) {
+    public List<SegmentRange> printVerdict(
+            String verb, SegmentRange expected, @Nullable Expiry expiry, PrintWriter output) {
         if (expiry != null && expiry.getRange().findGaps(verifiedRanges).isEmpty()) {
             return printVerdict(verb, expected, null, output);
         }
@@ -198,15 +194,9 @@ final class ShardTransfer {
         return gaps;
     }
 
-    List<CommandException> listFailures() {
-        return failures.stream()
-                .map(failure -> failure instanceof VerificationException
-                        ? new CommandException(
-                                ExitCode.VERIFICATION_FAILED,
-                                failure.getMessage()
-                                        + "; a node repairs its own file, but an invalid archived copy is never replaced, so move that away and run the command again")
-                        : new CommandException(ExitCode.UNAVAILABLE, String.valueOf(failure.getMessage())))
-                .toList();
+    /** Returns a {@link VerificationException} for each invalid segment, and an {@link IOException} for each that could not be read. */
+    public List<Exception> listFailures() {
+        return List.copyOf(failures);
     }
 
     /** An I/O error fails the command, but says nothing about the segment's content. */

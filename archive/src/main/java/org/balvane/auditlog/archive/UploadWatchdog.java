@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.archive;
+package org.balvane.auditlog.archive;
 
 import java.io.FilterInputStream;
 import java.io.IOException;

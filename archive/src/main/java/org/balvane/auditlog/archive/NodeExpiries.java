@@ -1,15 +1,12 @@
-package org.balvane.auditlog.cli.archive;
+package org.balvane.auditlog.archive;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
-import org.balvane.auditlog.cli.CommandException;
-import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -22,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param own the furthest record under the current admin key of the node's member. Only that may delete or skip the node's segments
  * @param excusing the furthest record that explains a gap in the archive. Only {@code own} explains the absence of a pruned segment
  */
-record NodeExpiries(
+public record NodeExpiries(
         String memberName, @Nullable Expiry own, @Nullable Expiry excusing) {
     /** Prints a warning if a retired key of the node's member signed a record beyond {@code own}. */
-    static NodeExpiries read(
+    public static NodeExpiries read(
             DataDirectory directory, ArchiveListing listing, ConfigurationChain genesis, PrintWriter warnings)
             throws IOException, VerificationException {
         int member = directory.getMember();
@@ -59,17 +56,15 @@ record NodeExpiries(
     }
 
     /** Returns the value of {@link #memberName} without reading a record. */
-    static String readMemberName(DataDirectory directory, ConfigurationChain genesis)
+    public static String readMemberName(DataDirectory directory, ConfigurationChain genesis)
             throws IOException, VerificationException {
         return getMemberName(genesis.extendAll(directory.readSuccessors()).getNewest(), directory.getMember());
     }
 
-    private static String getMemberName(Configuration configuration, int member) {
+    private static String getMemberName(Configuration configuration, int member) throws IOException {
         if (member >= configuration.getSlotCount()) {
-            throw new CommandException(
-                    ExitCode.UNAVAILABLE,
-                    "the node of member " + member + " is in epoch " + configuration.epoch()
-                            + ", before it joined; repeat the command once it votes");
+            throw new IOException("the node of member " + member + " is in epoch " + configuration.epoch()
+                    + ", before it joined; repeat the command once it votes");
         }
         return configuration.members().get(member).name();
     }

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.storage;
+package org.balvane.auditlog.archive;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.SegmentRange;
 
 /**
  * An empty file in an archive, which says that a process may be deleting a shard's segments up to a height.

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.storage;
+package org.balvane.auditlog.archive;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +29,16 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.TextFiles;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.ColdStorageException;
+import org.balvane.auditlog.storage.Expiry;
+import org.balvane.auditlog.storage.IndexFile;
+import org.balvane.auditlog.storage.ReadableFile;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentIndex;
+import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.storage.SegmentStart;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one shard in an archive. docs/storage.md describes them. */

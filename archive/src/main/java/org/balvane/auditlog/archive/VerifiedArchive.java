@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.archive;
+package org.balvane.auditlog.archive;
 
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -16,19 +16,13 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
-import org.balvane.auditlog.cli.CommandException;
-import org.balvane.auditlog.cli.ExitCode;
-import org.balvane.auditlog.cli.source.ArchivedShard;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.DataDirectory;
-import org.balvane.auditlog.storage.DeletionLock;
 import org.balvane.auditlog.storage.Expiry;
-import org.balvane.auditlog.storage.ScrubCursor;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -36,23 +30,23 @@ import org.balvane.auditlog.storage.TemporaryDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Moves segments to and from an archive, verifying each copy from genesis. */
-final class VerifiedArchive implements Closeable {
+public final class VerifiedArchive implements Closeable {
     private static final int COMPARISON_CHUNK_BYTES = 16 * 1024;
 
     private final ConfigurationChain genesis;
     private final Archive archive;
 
-    interface CopyUser {
+    public interface CopyUser {
         void accept(SegmentFile copy, VerifiedSegment content) throws IOException, VerificationException;
     }
 
-    VerifiedArchive(ConfigurationChain genesis, Archive archive) {
+    public VerifiedArchive(ConfigurationChain genesis, Archive archive) {
         this.genesis = genesis;
         this.archive = archive;
     }
 
     /** Returns the value of a {@code --shard} option, or all shards if it is null. */
-    List<Integer> selectShards(@Nullable Integer shard) {
+    public List<Integer> selectShards(@Nullable Integer shard) {
         int shardCount = genesis.getNewest().shardCount();
         return shard == null
                 ? IntStream.range(0, shardCount).boxed().toList()
@@ -60,15 +54,13 @@ final class VerifiedArchive implements Closeable {
     }
 
     /** Opens all of {@code paths} first, so that a wrong one is refused before anything changes. */
-    List<DataDirectory> openDataDirectories(List<Path> paths) throws IOException {
+    public List<DataDirectory> openDataDirectories(List<Path> paths) throws IOException {
         List<DataDirectory> directories = new ArrayList<>();
         for (Path path : paths) {
             DataDirectory directory = DataDirectory.open(path);
             if (!directory.getOrigin().genesisHash().equals(genesis.getGenesisHash())) {
-                throw new CommandException(
-                        ExitCode.BAD_INPUT,
-                        path + " belongs to cluster " + directory.getOrigin().genesisHash() + "; --genesis names "
-                                + genesis.getGenesisHash());
+                throw new ArchiveRefusalException(path + " belongs to cluster "
+                        + directory.getOrigin().genesisHash() + "; --genesis names " + genesis.getGenesisHash());
             }
             for (SegmentFile file : directory.listSealedSegments()) {
                 refuseSameFile(directory.getOrigin().shard(), file);
@@ -78,36 +70,36 @@ final class VerifiedArchive implements Closeable {
         return directories;
     }
 
-    ConfigurationChain getGenesis() {
+    public ConfigurationChain getGenesis() {
         return genesis;
     }
 
-    ArchiveListing readListing(int shard) throws IOException {
+    public ArchiveListing readListing(int shard) throws IOException {
         return ArchiveListing.read(archive, shard);
     }
 
-    ArchivedShard openShard(int shard) throws IOException, VerificationException {
-        return ArchivedShard.open(archive, genesis, shard, _ -> {});
+    public Archive getStore() {
+        return archive;
     }
 
-    void uploadExpiry(Expiry expiry) throws IOException, VerificationException {
+    public void uploadExpiry(Expiry expiry) throws IOException, VerificationException {
         uploadAndCompare(expiry.getArchiveKey(), expiry.text().getBytes(StandardCharsets.UTF_8));
     }
 
-    ScrubCursor getScrubCursor(int shard) {
+    public ScrubCursor getScrubCursor(int shard) {
         return new ScrubCursor(archive, shard);
     }
 
-    DeletionLock lockForDeletion(Expiry expiry) throws IOException {
+    public DeletionLock lockForDeletion(Expiry expiry) throws IOException {
         return DeletionLock.acquire(
                 archive, expiry.header().origin().shard(), expiry.header().height());
     }
 
-    void deleteFile(String key) throws IOException {
+    public void deleteFile(String key) throws IOException {
         archive.deleteFile(key);
     }
 
-    List<String> deleteAbandonedFiles(int shard, boolean includeUnlocked) throws IOException {
+    public List<String> deleteAbandonedFiles(int shard, boolean includeUnlocked) throws IOException {
         return archive.deleteAbandonedFiles(Archive.getPrefix(shard), includeUnlocked);
     }
 
@@ -115,7 +107,7 @@ final class VerifiedArchive implements Closeable {
      * Reads a segment that an earlier run has verified, and checks its checksums. That needs no free space. Returns false if the
      * segment is in cold storage, is readable only by another account, or has been deleted since the listing.
      */
-    boolean scrubCopy(Archive.StoredFile segment) throws IOException, VerificationException {
+    public boolean scrubCopy(Archive.StoredFile segment) throws IOException, VerificationException {
         try {
             archive.dropCachedContent(segment.key());
             try (InputStream content = archive.openStream(segment.key())) {
@@ -126,7 +118,7 @@ final class VerifiedArchive implements Closeable {
             throw new VerificationException(segment.key() + " in " + archive + " has decayed: " + e.getMessage(), e);
         } catch (ColdStorageException | AccessDeniedException _) {
             return false;
-        } catch (IOException | CommandException e) {
+        } catch (IOException | ArchiveRefusalException e) {
             String bucket = segment.key().substring(0, segment.key().lastIndexOf('/') + 1);
             if (archive.listFiles(bucket).contains(segment)) {
                 throw new IOException("cannot read " + segment.key() + " in " + archive + ": " + e.getMessage(), e);
@@ -136,12 +128,12 @@ final class VerifiedArchive implements Closeable {
     }
 
     /** Returns false if the archive has a file of that name, which stays. */
-    boolean upload(int shard, SegmentFile file) throws IOException {
+    public boolean upload(int shard, SegmentFile file) throws IOException {
         return archive.upload(Archive.getKey(shard, Objects.requireNonNull(file.range())), file.path());
     }
 
     /** Passes a verified temporary segment with the {@code part} of a node's {@code file} to {@code user}. */
-    void useUnexpiredPart(int shard, ArchiveListing listing, SegmentFile file, SegmentRange part, CopyUser user)
+    public void useUnexpiredPart(int shard, ArchiveListing listing, SegmentFile file, SegmentRange part, CopyUser user)
             throws IOException, VerificationException {
         try (TemporaryDirectory directory = TemporaryDirectory.create()) {
             Path path = directory.path().resolve("unexpired.segment");
@@ -157,12 +149,11 @@ final class VerifiedArchive implements Closeable {
      * Throws unless the archived copy of the {@code part} of {@code file} exists, is another file, would survive a power loss, and is
      * not being deleted. The node's member must be registered first; see {@link DeletionLock}.
      */
-    void syncCopy(int shard, SegmentFile file, SegmentRange part) throws IOException {
+    public void syncCopy(int shard, SegmentFile file, SegmentRange part) throws IOException {
         refuseSameFile(shard, file);
         Optional<String> lockKey = DeletionLock.findHeld(archive, shard, part);
         if (lockKey.isPresent()) {
-            throw new CommandException(
-                    ExitCode.UNAVAILABLE,
+            throw new IOException(
                     "shard " + shard + ": an 'auditlog expire' may be deleting the copy of " + part + " in " + archive
                             + ", so that segment and later ones were kept; repeat the command after it has ended, and delete "
                             + lockKey.get() + " there only if it was killed");
@@ -171,7 +162,7 @@ final class VerifiedArchive implements Closeable {
     }
 
     /** Reads a segment back and verifies it. If {@code check} accepts it too, syncs it, and stores its index and then its marker. */
-    ArchiveListing.Marker confirmCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser check)
+    public ArchiveListing.Marker confirmCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser check)
             throws IOException, VerificationException {
         // The version is taken first, so that the marker does not apply to a file that changes during the read.
         Archive.StoredFile stored = archive.describeFile(Archive.getKey(shard, range));
@@ -185,7 +176,7 @@ final class VerifiedArchive implements Closeable {
     }
 
     /** Like {@link #useVerifiedCopy}, but reads the device, so that a marker or a deletion can rest on the result. */
-    VerifiedSegment useStoredCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser user)
+    public VerifiedSegment useStoredCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser user)
             throws IOException, VerificationException {
         archive.dropCachedContent(Archive.getKey(shard, range));
         return useVerifiedCopy(shard, range, original, user);
@@ -197,7 +188,7 @@ final class VerifiedArchive implements Closeable {
      * @param original the file that the segment should be a copy of. Unless their bytes are equal, every signature is verified, since
      *     queries rely on those that an audit can skip
      */
-    VerifiedSegment useVerifiedCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser user)
+    public VerifiedSegment useVerifiedCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser user)
             throws IOException, VerificationException {
         String key = Archive.getKey(shard, range);
         if (original != null && isIdentical(key, original)) {
@@ -235,10 +226,8 @@ final class VerifiedArchive implements Closeable {
     private void refuseSameFile(int shard, SegmentFile file) throws IOException {
         String key = Archive.getKey(shard, Objects.requireNonNull(file.range()));
         if (archive.isSameFile(key, file.path())) {
-            throw new CommandException(
-                    ExitCode.BAD_INPUT,
-                    key + " in " + archive + " is the same file as " + file.path()
-                            + "; expected a copy that shares no link or mount with the data directory");
+            throw new ArchiveRefusalException(key + " in " + archive + " is the same file as " + file.path()
+                    + "; expected a copy that shares no link or mount with the data directory");
         }
     }
 

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.storage;
+package org.balvane.auditlog.archive;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +8,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.ColdStorageException;
+import org.balvane.auditlog.storage.SegmentRange;
 
 /**
  * The name of the segment of one shard that was scrubbed last. Scrubbing goes from newer segments to older ones and then wraps

@@ -1,9 +1,10 @@
-package org.balvane.auditlog.cli.archive;
+package org.balvane.auditlog.archive;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,14 +14,11 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.balvane.auditlog.cli.CommandException;
-import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.ChunkCache;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.ReadableFile;
 import org.balvane.auditlog.storage.TemporaryDirectory;
@@ -40,13 +38,14 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.StorageClass;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** An archive in an S3-compatible store. It uses only its settings: no profile, credential chain or metadata service. */
-final class S3Archive implements Archive {
+public final class S3Archive implements Archive {
     private static final Pattern LOCATION = Pattern.compile("s3://([^/]+)/?(.*?)/?");
 
     /** Longer than the SDK's read timeout of 30 s and its backoff of at most 20 s, so that its retries still happen. */
@@ -61,7 +60,7 @@ final class S3Archive implements Archive {
     private final ChunkCache chunks = new ChunkCache();
 
     /** The content of the file that {@code --s3-config} names. */
-    record Settings(
+    public record Settings(
             int version,
             String endpoint,
             String region,
@@ -69,7 +68,7 @@ final class S3Archive implements Archive {
             String secretAccessKey,
             String sessionToken,
             int restoreDays) {
-        Settings {
+        public Settings {
             Json.checkVersion(version);
             FormatException.checkRange("restore_days", restoreDays, 0, 3650);
             URI uri = URI.create(endpoint);
@@ -81,12 +80,12 @@ final class S3Archive implements Archive {
             }
         }
 
-        static Settings read(Path file) throws IOException {
+        public static Settings read(Path file) throws IOException {
             return Toml.read(
                     file, Settings.class, Map.of("region", "us-east-1", "session_token", "", "restore_days", 7));
         }
 
-        Settings withoutRestores() {
+        public Settings withoutRestores() {
             return new Settings(version, endpoint, region, accessKeyId, secretAccessKey, sessionToken, 0);
         }
 
@@ -118,7 +117,7 @@ final class S3Archive implements Archive {
         }
     }
 
-    S3Archive(String location, Settings settings) {
+    public S3Archive(String location, Settings settings) {
         this(location, settings, UPLOAD_IDLE_TIMEOUT);
     }
 
@@ -126,7 +125,7 @@ final class S3Archive implements Archive {
         this.uploadIdleTimeout = uploadIdleTimeout;
         Matcher matcher = LOCATION.matcher(location);
         if (!matcher.matches()) {
-            throw new FormatException("--archive is '" + location + "'; expected s3://BUCKET or s3://BUCKET/PREFIX");
+            throw new FormatException("the location is '" + location + "'; expected s3://BUCKET or s3://BUCKET/PREFIX");
         }
         this.location = location;
         this.settings = settings;
@@ -177,6 +176,11 @@ final class S3Archive implements Archive {
     }
 
     @Override
+    public void replaceFile(String key, Path source) throws IOException {
+        replaceObject(key, RequestBody.fromFile(source));
+    }
+
+    @Override
     public void writeFile(String key, byte[] content) throws IOException {
         replaceObject(key, RequestBody.fromBytes(content));
     }
@@ -211,14 +215,17 @@ final class S3Archive implements Archive {
 
     @Override
     public ReadableFile openFile(StoredFile file) {
-        return chunks.openFile(
-                file,
-                (offset, length) -> Bytes.wrap(readObject(
-                                file.key(),
-                                () -> client.getObjectAsBytes(request -> request.bucket(bucket)
-                                        .key(prefix + file.key())
-                                        .range("bytes=" + offset + "-" + (offset + length - 1))))
-                        .asByteArrayUnsafe()));
+        return chunks.openFile(file, (offset, length) -> readRange(file.key(), offset, length));
+    }
+
+    @Override
+    public Bytes readRange(String key, long offset, int length) throws IOException {
+        return Bytes.wrap(readObject(
+                        key,
+                        () -> client.getObjectAsBytes(request -> request.bucket(bucket)
+                                .key(prefix + key)
+                                .range("bytes=" + offset + "-" + (offset + length - 1))))
+                .asByteArrayUnsafe());
     }
 
     @Override
@@ -356,15 +363,18 @@ final class S3Archive implements Archive {
         }
     }
 
-    /** Returns the exception for a failure that a retry may cure, and throws for any other. */
+    /** Returns the exception for a missing object or a failure that a retry may cure, and throws for any other. */
     private IOException translateFailure(SdkException failure) {
         String message = location + " at " + settings.endpoint() + ": " + failure.getMessage();
+        if (failure instanceof NoSuchKeyException) {
+            return new NoSuchFileException(location + " at " + settings.endpoint(), null, failure.getMessage());
+        }
         if (failure instanceof S3Exception refusal
                 && refusal.statusCode() < 500
                 && !refusal.isThrottlingException()
                 && !"RequestTimeout".equals(refusal.awsErrorDetails().errorCode())
                 && !hasStatus(failure, HttpURLConnection.HTTP_CONFLICT)) {
-            throw new CommandException(ExitCode.BAD_INPUT, message);
+            throw new ArchiveRefusalException(message);
         }
         return new IOException(message, failure);
     }

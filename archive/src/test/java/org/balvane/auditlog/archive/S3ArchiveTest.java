@@ -1,4 +1,4 @@
-package org.balvane.auditlog.cli.archive;
+package org.balvane.auditlog.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.storage;
+package org.balvane.auditlog.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.storage.SegmentRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.storage;
+package org.balvane.auditlog.archive;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +17,21 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.Successors;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.ColdStorageException;
+import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.IndexFile;
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.storage.LruCache;
+import org.balvane.auditlog.storage.ReadableFile;
+import org.balvane.auditlog.storage.SegmentAccess;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentIndex;
+import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.storage.SegmentStart;
+import org.balvane.auditlog.storage.TemporaryDirectory;
 
 /**
  * One shard of an archive as a {@link LogHistory}. Only checksums are checked: the caller verifies what it reads, as it would the
@@ -36,7 +51,7 @@ public final class ArchivedSegments implements Closeable {
     private final Map<SegmentRange, IndexLocation> derivedIndexes = new ConcurrentHashMap<>();
     private final TemporaryDirectory temporary = TemporaryDirectory.create();
     private final Access access = new Access();
-    private final LogHistory history = new LogHistory(access, new RecentBlocks());
+    private final LogHistory history = new LogHistory(access);
 
     /** Reads a whole segment from a local file. */
     public interface SegmentUser<T, E extends Exception> {
@@ -175,7 +190,7 @@ public final class ArchivedSegments implements Closeable {
         @Override
         public <T> T queryCeiling(long height, Query<T> query) {
             SegmentRange range = findCeiling(height);
-            SegmentCatalog.Segment segment = new SegmentCatalog.Segment(range, null);
+            SegmentAccess.Segment segment = new SegmentAccess.Segment(range, null);
             try {
                 try {
                     return query.run(segment, openIndex(range));
@@ -197,7 +212,7 @@ public final class ArchivedSegments implements Closeable {
         }
 
         @Override
-        public <T> T readFile(SegmentCatalog.Segment segment, long lastOffset, FileQuery<T> query) throws IOException {
+        public <T> T readFile(SegmentAccess.Segment segment, long lastOffset, FileQuery<T> query) throws IOException {
             try (ReadableFile input = archive.openFile(requireSegment(segment.range()))) {
                 return query.run(input);
             }

@@ -1,12 +1,15 @@
-package org.balvane.auditlog.storage;
+package org.balvane.auditlog.archive;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.LruCache;
+import org.balvane.auditlog.storage.ReadableFile;
 
 /** Serves the short reads of remote files from cached chunks, so that adjacent reads cost one request. Thread-safe. */
-public final class ChunkCache {
+final class ChunkCache {
     private static final int CHUNK_BYTES = 64 * 1024;
     private static final int CACHED_CHUNK_COUNT = 512;
 
