@@ -68,6 +68,7 @@ public final class CheckCommand implements Callable<Integer> {
                 shard,
                 historyFiles,
                 path == null ? null : new ClusterDirectory(path),
+                Integer.MAX_VALUE,
                 clockErrorMillis,
                 output);
         return isClean ? ExitCode.SUCCESS : ExitCode.VERIFICATION_FAILED;
@@ -78,12 +79,14 @@ public final class CheckCommand implements Callable<Integer> {
      *
      * @param onlyShard the shard to check; null for all
      * @param directory holds the final logs of stopped nodes; null to check the histories alone
+     * @param maxLogCount how many honest members' logs to check, lowest member first
      */
     static boolean checkHistories(
             Path genesisFile,
             @Nullable Integer onlyShard,
             List<Path> historyFiles,
             @Nullable ClusterDirectory directory,
+            int maxLogCount,
             long clockErrorMillis,
             PrintWriter output)
             throws IOException {
@@ -106,6 +109,7 @@ public final class CheckCommand implements Callable<Integer> {
                             .mapToObj(directory::getMember)
                             .filter(member -> Files.exists(member.getLogFile(shard)))
                             .map(member -> member.getDataDirectory(shard))
+                            .limit(maxLogCount)
                             .toList();
             HistoryCheck check = new HistoryCheck(genesis, shard, history, logDirectories, clockErrorMillis);
             logDirectories.parallelStream().forEach(log -> auditLog(chain, log, check.getFindings()));

@@ -41,6 +41,7 @@ final class FaultRunner {
                 null,
                 List.of(testbed.getHistoryFile()),
                 testbed.directory,
+                schedule.checkedLogCount,
                 0,
                 output);
         return isClean && !runner.hasFailed;

@@ -34,6 +34,7 @@ final class Schedule {
     int shardCount = 1;
     double rate = 1000;
     int diskMebibytes = 1024;
+    int checkedLogCount = Limits.MAX_MEMBER_COUNT;
     boolean hasMark;
 
     @Nullable
@@ -103,6 +104,9 @@ final class Schedule {
             case "shards" -> shardCount = (int) words.readNumber();
             case "rate" -> rate = words.readNumber();
             case "disk-mib" -> diskMebibytes = (int) words.readNumber();
+            case "checked-logs" ->
+                checkedLogCount = FormatException.checkRange(
+                        "checked-logs", (int) words.readNumber(), 1, Limits.MAX_MEMBER_COUNT);
             case "recovery" -> recoveryTimeout = words.readDuration();
             case "node" -> nodeSettings.add(words.readRest("a line of node.toml"));
             case "wan" -> useWideArea();

@@ -4,8 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.faults.Schedule.Action;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
@@ -40,6 +44,7 @@ final class Steps {
             case "start" -> parseFault((testbed, members) -> testbed.injector.start(members));
             case "pause" -> parseFault((testbed, members) -> testbed.injector.pause(members));
             case "resume" -> parseFault((testbed, members) -> testbed.injector.resume(members));
+            case "hand-over" -> parseFault(Steps::requestHandover);
             case "clock" -> {
                 Duration offset = words.readDuration();
                 yield parseFault(
@@ -125,6 +130,11 @@ final class Steps {
                 Duration duration = words.readDuration();
                 yield _ -> Thread.sleep(duration);
             }
+            case "period" -> {
+                String name = words.readRest("a name");
+                yield testbed ->
+                        testbed.history.write(new Event.Period(testbed.state.readClockMillis(), "period " + name));
+            }
             case "await", "hold" -> {
                 Duration duration = words.readDuration();
                 Condition condition = Conditions.parse(words, schedule);
@@ -167,6 +177,17 @@ final class Steps {
             }
             default -> throw new FormatException("unknown step '" + keyword + "'");
         };
+    }
+
+    /** Asks {@code members} to give up the leadership of shard 0. Fails for one that does not lead. */
+    private static void requestHandover(Testbed testbed, MemberSet members) throws Exception {
+        for (int member : members) {
+            ClientConfig config =
+                    ClientConfig.read(testbed.directory.getMember(member).getOperatorFile());
+            try (AuditLogClient operator = AuditLogClient.open(config, ClientOptions.DEFAULT)) {
+                operator.requestHandover(0);
+            }
+        }
     }
 
     private Action requireMark(Action action) {
