@@ -17,6 +17,7 @@ type configuration struct {
 	hash, previousHash     hash
 	epoch, shardCount      int
 	memberNames            []string
+	tlsAuthorities         [][]byte
 	adminKeys, signingKeys memberKeys
 	voters                 memberSet
 	revokedClients         map[clientID]bool
@@ -57,7 +58,7 @@ func (d *decoder) readConfiguration() *configuration {
 		requireUnique(name)
 		return name
 	}
-	skipAuthority := func() { d.readRaw(int(d.readUnsigned(4, 4096))) }
+	readAuthority := func() []byte { return d.readRaw(int(d.readUnsigned(4, 4096))) }
 	c.adminKeys, c.signingKeys = memberKeys{}, memberKeys{}
 	c.memberNames = readList(d, maximumMemberCount, func(d *decoder) string {
 		name, adminKey, signingKey := readName(), d.readPublicKey(), d.readPublicKey()
@@ -66,14 +67,14 @@ func (d *decoder) readConfiguration() *configuration {
 		member := len(c.adminKeys)
 		c.adminKeys[member], c.signingKeys[member] = adminKey, signingKey
 		c.voters.add(member)
-		skipAuthority()
+		c.tlsAuthorities = append(c.tlsAuthorities, readAuthority())
 		addressCount := len(readList(d, anyCount, (*decoder).readAddress))
 		require(addressCount == c.shardCount, "member %s has %d addresses, expected %d", name, addressCount, c.shardCount)
 		return name
 	})
 	readList(d, 100, func(*decoder) string {
 		name := readName()
-		skipAuthority()
+		readAuthority()
 		return name
 	})
 	for _, client := range readList(d, 65536, (*decoder).readClientID) {

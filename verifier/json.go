@@ -10,11 +10,13 @@ import (
 
 const maximumJSONDepth = 64
 
+var byteOrderMark = []byte("\ufeff")
+
 // jsonObject replaces json.Unmarshal, which accepts repeated names and matches names in any case.
 type jsonObject map[string]any
 
 func parseJSON(data []byte) jsonObject {
-	tokens := json.NewDecoder(bytes.NewReader(data))
+	tokens := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, byteOrderMark)))
 	tokens.UseNumber()
 	value := readJSONValue(tokens, 0)
 	_, err := tokens.Token()
@@ -50,6 +52,29 @@ func readJSONValue(tokens *json.Decoder, depth int) any {
 	default:
 		return token
 	}
+}
+
+// verifyLines calls verify with each object of a JSON Lines file or with a file's only object, and names the line of a failure.
+func verifyLines(data []byte, verify func(jsonObject)) {
+	lines := [][]byte{data}
+	if !json.Valid(bytes.TrimPrefix(data, byteOrderMark)) {
+		lines = bytes.Split(data, []byte("\n"))
+	}
+	for lineIndex, line := range lines {
+		if len(bytes.TrimSpace(line)) > 0 {
+			err := catchFailure(func() { verify(parseJSON(line)) })
+			require(err == nil, "line %d: %w", lineIndex+1, err)
+		}
+	}
+}
+
+func hasAnyField(object jsonObject, names ...string) bool {
+	for _, name := range names {
+		if _, isPresent := object[name]; isPresent {
+			return true
+		}
+	}
+	return false
 }
 
 func readFile(path string) []byte {

@@ -17,6 +17,12 @@ type producerState struct {
 	previousLeafHash hash
 }
 
+type leaf struct {
+	producer        producerID
+	key             []byte
+	entryHash, hash hash
+}
+
 func (d *decoder) readProducerID() producerID {
 	client := d.readClientID()
 	require(client.member < maximumMemberCount, "producer member %d is not below %d", client.member, maximumMemberCount)
@@ -27,15 +33,15 @@ func (d *decoder) readProducerState() producerState { return producerState{d.rea
 
 func (d *decoder) readKey() []byte { return d.readRaw(int(d.readUnsigned(2, maximumKeyLength))) }
 
-func (d *decoder) readLeafAndHash() hash {
+func (d *decoder) readLeaf() (result leaf) {
 	start := d.remaining
 	version := d.readU8()
 	require(version == leafVersion, "the leaf has version %d, expected %d", version, leafVersion)
-	d.readProducerID()
+	result.producer = d.readProducerID()
 	d.readProducerState()
-	d.readHash()
-	d.readRaw(d.readU16())
-	return hashLeaf(d.getBytesSince(start))
+	result.entryHash, result.key = d.readHash(), d.readRaw(d.readU16())
+	result.hash = hashLeaf(d.getBytesSince(start))
+	return result
 }
 
 func computeLeafHash(encodedProducer []byte, state producerState, key, data []byte) hash {

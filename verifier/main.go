@@ -1,8 +1,9 @@
-// Command verifier checks receipts, evidence, configuration chains and logs as docs/formats.md
-// specifies them. It shares no code with auditlog and uses only the standard library.
+// Command verifier checks receipts, disclosures, evidence, configuration chains and logs as docs/formats.md
+// specifies them. It shares no code with auditlog and uses only the standard library, and the zstd program for compressed content.
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +11,7 @@ import (
 	"path/filepath"
 )
 
-const usage = "usage: verifier configurations|receipts|evidence|log GENESIS_JSON PATH"
+const usage = "usage: verifier configurations|receipts|content|evidence|log GENESIS_JSON PATH"
 
 // verifiers maps a kind of input to a function that returns the "result" of docs/formats.md.
 var verifiers = map[string]func(genesisPath, path string) string{
@@ -18,12 +19,10 @@ var verifiers = map[string]func(genesisPath, path string) string{
 		return fmt.Sprintf("%x", readGenesis(genesisPath).addSuccessorsFromJSON(readVersionedJSON(path)).getNewest().hash)
 	},
 	"receipts": func(genesisPath, path string) string {
-		chain := readGenesis(genesisPath)
-		successorsPath := filepath.Join(filepath.Dir(genesisPath), "configurations.json")
-		if _, err := os.Stat(successorsPath); !errors.Is(err, fs.ErrNotExist) {
-			chain = chain.addSuccessorsFromJSON(readVersionedJSON(successorsPath))
-		}
-		return fmt.Sprint(verifyReceipts(chain, readFile(path)))
+		return fmt.Sprint(verifyReceipts(readChain(genesisPath), readFile(path)))
+	},
+	"content": func(genesisPath, path string) string {
+		return string(bytes.Join(verifyDisclosures(readChain(genesisPath), readFile(path)), []byte("\n")))
 	},
 	"evidence": func(genesisPath, path string) string {
 		file := readVersionedJSON(path)
@@ -41,6 +40,16 @@ var verifiers = map[string]func(genesisPath, path string) string{
 		}
 		return result
 	},
+}
+
+// readChain returns genesis, extended by the configurations.json beside it if there is one.
+func readChain(genesisPath string) configurationChain {
+	chain := readGenesis(genesisPath)
+	successorsPath := filepath.Join(filepath.Dir(genesisPath), "configurations.json")
+	if _, err := os.Stat(successorsPath); errors.Is(err, fs.ErrNotExist) {
+		return chain
+	}
+	return chain.addSuccessorsFromJSON(readVersionedJSON(successorsPath))
 }
 
 func verifyInput(kind, genesisPath, path string) (result string, err error) {

@@ -22,9 +22,13 @@ type logPosition struct {
 	number uint64
 }
 
+func newReceiptVerifier(chain configurationChain) receiptVerifier {
+	return receiptVerifier{chain, map[string]checkpoint{}, map[logPosition]hash{}}
+}
+
 // verifyReceipts returns the number of receipts in a JSON Lines or tlog-proof file.
 func verifyReceipts(chain configurationChain, data []byte) (receiptCount int) {
-	verifier := receiptVerifier{chain, map[string]checkpoint{}, map[logPosition]hash{}}
+	verifier := newReceiptVerifier(chain)
 	if bytes.HasPrefix(data, []byte("c2sp.org/")) {
 		fields := tlogProofPattern.FindStringSubmatch(string(data))
 		require(fields != nil, "the file is not a tlog-proof@v1 with an extra line")
@@ -32,20 +36,18 @@ func verifyReceipts(chain configurationChain, data []byte) (receiptCount int) {
 		verifier.verifyReceipt(decodeBase64(fields[1]), parseDecimal(fields[2]), strings.Fields(fields[3]), fields[4])
 		return 1
 	}
-	for lineIndex, line := range bytes.Split(data, []byte("\n")) {
-		if len(bytes.TrimSpace(line)) == 0 {
-			continue
-		}
-		err := catchFailure(func() {
-			receipt := parseJSON(line)
-			actual := verifier.verifyReceipt(receipt.getBytes("leaf"), receipt.getUnsigned("index"),
-				getList[string](receipt, "proof"), receipt.getString("checkpoint")).origin.shard
-			require(receipt.getUnsigned("shard") == uint64(actual), "shard differs from the checkpoint's shard %d", actual)
-		})
-		require(err == nil, "line %d: %w", lineIndex+1, err)
+	verifyLines(data, func(receipt jsonObject) {
+		verifier.verifyReceiptObject(receipt)
 		receiptCount++
-	}
+	})
 	return receiptCount
+}
+
+func (v receiptVerifier) verifyReceiptObject(receipt jsonObject) checkpoint {
+	certified := v.verifyReceipt(receipt.getBytes("leaf"), receipt.getUnsigned("index"),
+		getList[string](receipt, "proof"), receipt.getString("checkpoint"))
+	require(receipt.getUnsigned("shard") == uint64(certified.origin.shard), "shard differs from the checkpoint's shard %d", certified.origin.shard)
+	return certified
 }
 
 func (v receiptVerifier) verifyReceipt(leaf []byte, index uint64, proofInBase64 []string, note string) checkpoint {
@@ -62,7 +64,7 @@ func (v receiptVerifier) verifyReceipt(leaf []byte, index uint64, proofInBase64 
 	for _, text := range proofInBase64 {
 		proof = append(proof, decodeBase64Hash(text))
 	}
-	leafHash, shard := decodeAll(leaf, (*decoder).readLeafAndHash), certified.origin.shard
+	leafHash, shard := decodeAll(leaf, (*decoder).readLeaf).hash, certified.origin.shard
 	verifyInclusion(leafHash, index, certified.treeSize, proof, certified.treeRoot)
 	v.chain.verifyRetained(certified, index)
 	v.compareHash(logPosition{shard, "entry at index", index}, leafHash)

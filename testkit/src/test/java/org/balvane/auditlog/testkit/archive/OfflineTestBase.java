@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the offline commands on logs that {@link TestChain} builds, so that no node has to start. */
-abstract class OfflineTestBase {
+public abstract class OfflineTestBase {
     final TestCluster cluster = new TestCluster(4, 2);
     final TestChain chain = new TestChain(cluster, 0);
 
@@ -104,7 +104,7 @@ abstract class OfflineTestBase {
         return runGoVerifier(kind, genesis, path);
     }
 
-    static String runGoVerifier(String kind, Path genesis, Path path) throws Exception {
+    public static String runGoVerifier(String kind, Path genesis, Path path) throws Exception {
         ExternalPrograms.requireProgram("go", "golang-go");
         return new ProcessBuilder("go", "run", ".", kind, genesis.toString(), path.toString())
                 .directory(

@@ -2,6 +2,8 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.testkit.archive.OfflineTestBase;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -16,6 +18,8 @@ import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.jsoup.Jsoup;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,6 +119,35 @@ final class AccountingPageIT {
                         .expectExitCode(1)
                         .output())
                 .isEmpty();
+    }
+
+    @Test
+    void theGoVerifierChecksEveryFieldOfTheProof() throws Exception {
+        ExternalPrograms.requireProgram("zstd", "zstd");
+        String compressible = FhirSearchIT.createEvent("z".repeat(2000), 4, "Practitioner/go", List.of("Patient/go"));
+        appendRecord(compressible);
+        String proof = gateway.get("reader", "/" + searchPage("agent", "Practitioner/go").select("#proof").attr("href"))
+                .body();
+        ObjectNode disclosure = (ObjectNode) JsonMapper.shared().readTree(proof);
+
+        assertThat(verifyWithGo(proof + proof).lines()).containsExactly(compressible, compressible);
+        assertThat(verifyWithGo("\ufeff" + disclosure.toPrettyString())).isEqualTo(compressible + "\n");
+        assertThat(verifyWithGo(disclosure.deepCopy()
+                        .remove(List.of("time", "member_name", "key", "entry", "headers"))
+                        .toString()))
+                .isEqualTo(compressible + "\n");
+        for (String field : List.of("time", "member_name", "key", "entry", "headers", "stored_entry", "entry_key")) {
+            StringBuilder value = new StringBuilder(disclosure.get(field).asString());
+            value.setCharAt(3, value.charAt(3) == '1' ? '2' : '1');
+            assertThat(verifyWithGo(proof + disclosure.deepCopy().put(field, value.toString())))
+                    .as(field)
+                    .startsWith("not verified: line 2");
+        }
+    }
+
+    private static String verifyWithGo(String proof) throws Exception {
+        return OfflineTestBase.runGoVerifier(
+                "content", cluster.getDirectory().getGenesisFile(), Files.writeString(root.resolve("go.jsonl"), proof));
     }
 
     @Test
