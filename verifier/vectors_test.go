@@ -40,6 +40,23 @@ func verifyVectorSet(t *testing.T, directory string) {
 	}
 }
 
+func TestDisclosuresOfEverySealVersion(t *testing.T) {
+	for path, expected := range map[string]string{
+		"seal-1/valid.jsonl":                      "copied",
+		"transfer/valid.jsonl":                    "g\ng",
+		"transfer/copied-by-another-member.jsonl": "line 1: the entry was sealed for another member than the one that appended it",
+	} {
+		path = filepath.Join("../vectors/disclosures", path)
+		actual, err := verifyInput("content", filepath.Join(filepath.Dir(path), "genesis.json"), path)
+		if err != nil {
+			actual = err.Error()
+		}
+		if actual != expected {
+			t.Errorf("%s gave %q, expected %q", path, actual, expected)
+		}
+	}
+}
+
 func TestAmbiguousReceiptsAreRejected(t *testing.T) {
 	receipt := string(readFile(vectorDirectory + "/receipts/all-members.jsonl"))
 	for name, replacement := range map[string][2]string{

@@ -5,7 +5,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from auditlog import ConfigurationChain, ReceiptVerifier, UnknownEpochError, VerificationError
+from auditlog import ConfigurationChain, ReceiptVerifier, UnknownEpochError, VerificationError, verify_disclosure
 
 VECTORS = Path(__file__).parents[2] / "vectors"
 
@@ -34,6 +34,16 @@ class VectorTest(unittest.TestCase):
                     self.assertEqual(compute_result(directory, case["kind"], path), case["result"])
                 else:
                     self.assertRaises(VerificationError, compute_result, directory, case["kind"], path)
+
+    def test_disclosures_of_every_seal_version(self) -> None:
+        def open_entries(name: str) -> list[bytes]:
+            path = VECTORS / "disclosures" / name
+            verifier = ReceiptVerifier(ConfigurationChain.load(path.with_name("genesis.json")))
+            return [verify_disclosure(line, verifier).data for line in path.read_bytes().splitlines()]
+
+        self.assertEqual(open_entries("seal-1/valid.jsonl"), [b"copied"])
+        self.assertEqual(open_entries("transfer/valid.jsonl"), [b"g", b"g"])
+        self.assertRaisesRegex(VerificationError, "another member", open_entries, "transfer/copied-by-another-member.jsonl")
 
     def test_a_later_epoch_cannot_be_checked_with_genesis_alone(self) -> None:
         verifier = ReceiptVerifier(ConfigurationChain((VECTORS / "v1/genesis.json").read_bytes()))
