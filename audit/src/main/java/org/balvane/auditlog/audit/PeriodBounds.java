@@ -56,10 +56,12 @@ final class PeriodBounds {
     }
 
     Optional<String> findEarlyEnd(BlockHeader tail) {
-        return laterIndex != null || period.until().equals(Instant.MAX) || period.isAfterEnd(tail)
-                ? Optional.empty()
-                : Optional.of("shard " + shard + " ends at log time "
-                        + Instant.ofEpochMilli(tail.summary().timeMillis()) + ", before the end of the period");
+        boolean isBeforeSince = period.earlierEnds().isEmpty() && period.isBeforeStart(tail);
+        if (laterIndex != null || period.isAfterEnd(tail) || (period.until().equals(Instant.MAX) && !isBeforeSince)) {
+            return Optional.empty();
+        }
+        return Optional.of("shard " + shard + " ends at log time " + Instant.ofEpochMilli(tail.summary().timeMillis())
+                + ", before the " + (isBeforeSince ? "start" : "end") + " of the period");
     }
 
     /** Compares the log with the end of an earlier audit. */

@@ -103,6 +103,13 @@ class PeriodAuditTest {
     }
 
     @Test
+    void aStartBeyondTheLogIsAWarning() throws Exception {
+        AuditReport report = runAudit(new AuditPeriod(getTime(END_HEIGHT).plusSeconds(3600), Instant.MAX, Map.of()));
+
+        assertThat(report.warnings()).singleElement().asString().contains("before the start of the period");
+    }
+
+    @Test
     void continuesOnlyTheLogThatAnEarlierAuditVerified() throws Exception {
         AuditPeriod rest = continueFrom(runAudit(createPeriod(10, END_HEIGHT)));
         Files.delete(findSegment(20).path());
