@@ -60,8 +60,9 @@ final class PeriodBounds {
         if (laterIndex != null || period.isAfterEnd(tail) || (period.until().equals(Instant.MAX) && !isBeforeSince)) {
             return Optional.empty();
         }
-        return Optional.of("shard " + shard + " ends at log time " + Instant.ofEpochMilli(tail.summary().timeMillis())
-                + ", before the " + (isBeforeSince ? "start" : "end") + " of the period");
+        return Optional.of("shard " + shard + " ends at log time "
+                + Instant.ofEpochMilli(tail.summary().timeMillis()) + ", before the "
+                + (isBeforeSince ? "start" : "end") + " of the period");
     }
 
     /** Compares the log with the end of an earlier audit. */

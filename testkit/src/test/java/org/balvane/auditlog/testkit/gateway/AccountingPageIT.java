@@ -2,8 +2,6 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.format.ExternalPrograms;
-import org.balvane.auditlog.testkit.archive.OfflineTestBase;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -14,12 +12,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.archive.OfflineTestBase;
 import org.jsoup.Jsoup;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 final class AccountingPageIT {
     private static final String HOSTILE_NAME = "=1+1<script>{{id}}</script>";
@@ -126,13 +126,19 @@ final class AccountingPageIT {
         ExternalPrograms.requireProgram("zstd", "zstd");
         String compressible = FhirSearchIT.createEvent("z".repeat(2000), 4, "Practitioner/go", List.of("Patient/go"));
         appendRecord(compressible);
-        String proof = gateway.get("reader", "/" + searchPage("agent", "Practitioner/go").select("#proof").attr("href"))
+        String proof = gateway.get(
+                        "reader",
+                        "/"
+                                + searchPage("agent", "Practitioner/go")
+                                        .select("#proof")
+                                        .attr("href"))
                 .body();
         ObjectNode disclosure = (ObjectNode) JsonMapper.shared().readTree(proof);
 
         assertThat(verifyWithGo(proof + proof).lines()).containsExactly(compressible, compressible);
         assertThat(verifyWithGo("\ufeff" + disclosure.toPrettyString())).isEqualTo(compressible + "\n");
-        assertThat(verifyWithGo(disclosure.deepCopy()
+        assertThat(verifyWithGo(disclosure
+                        .deepCopy()
                         .remove(List.of("time", "member_name", "key", "entry", "headers"))
                         .toString()))
                 .isEqualTo(compressible + "\n");
