@@ -1,15 +1,7 @@
 package main
 
-const minimumFragmentCount = 16
-
-type codeParameters struct{ memberCount, dataCount int }
-
-// fragmentAssignment has the position of each voter of one epoch, and the codes of the earlier epochs that had a policy.
-type fragmentAssignment struct {
-	configuration *configuration
-	positions     map[int]int
-	codes         map[codeParameters]bool
-}
+// fragmentsPerDataFragment is the ratio of a code's fragment count to its k.
+const fragmentsPerDataFragment = 4
 
 type custodyClaim struct {
 	member, epoch, rangeCount int
@@ -31,50 +23,21 @@ func (c custodyClaim) applyRecord(state *shardState, _ *blockHeader) {
 	state.ranges.holders.add(c.member)
 }
 
-func computeAssignment(chain configurationChain) *fragmentAssignment {
-	a := &fragmentAssignment{positions: map[int]int{}, codes: map[codeParameters]bool{}}
-	for _, next := range chain {
-		a.applySuccessor(next)
+func (c *configuration) getDataCount() int {
+	if c.getFaultLimit() == 1 {
+		return 2
 	}
-	return a
+	return c.signingKeys.getQuorumSize() - c.getFaultLimit()
 }
 
-func (a *fragmentAssignment) applySuccessor(next *configuration) {
-	if a.configuration != nil {
-		if _, hasPolicy := a.configuration.findSetting(fullCopySetting); hasPolicy {
-			a.codes[a.getCode()] = true
-		}
-	}
-	a.configuration = next
-	isTaken := map[int]bool{}
-	for member, position := range a.positions {
-		if next.voters.contains(member) {
-			isTaken[position] = true
-		} else {
-			delete(a.positions, member)
-		}
-	}
-	free := 0
-	for _, member := range next.voters.listMembers() {
-		if _, hasPosition := a.positions[member]; !hasPosition {
-			for isTaken[free] {
-				free++
-			}
-			a.positions[member], isTaken[free] = free, true
-		}
-	}
+// countSufficientVoters returns how many voters certainly hold dataCount distinct fragments.
+func (c *configuration) countSufficientVoters(dataCount int) int {
+	fragmentsPerVoter := divideRoundingUp(dataCount, max(2, len(c.signingKeys)-c.getFaultLimit()-c.getMargin()-1))
+	copyCount := divideRoundingUp(len(c.signingKeys)*fragmentsPerVoter, fragmentsPerDataFragment*dataCount)
+	return (dataCount-1)*copyCount/fragmentsPerVoter + 1
 }
 
-func (a *fragmentAssignment) getCode() codeParameters {
-	code := codeParameters{0, 2}
-	for _, position := range a.positions {
-		code.memberCount = max(code.memberCount, position+1)
-	}
-	if faultLimit := a.configuration.getFaultLimit(); faultLimit > 1 {
-		code.dataCount = a.configuration.signingKeys.getQuorumSize() - faultLimit
-	}
-	return code
-}
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 func (c *configuration) getFaultLimit() int { return (len(c.signingKeys) - 1) / 3 }
 
@@ -91,18 +54,19 @@ func (r certifiedRanges) verifyHolders(chain configurationChain, next *configura
 	if r.coded.statements.size == 0 {
 		return
 	}
-	a := computeAssignment(chain)
-	a.applySuccessor(next)
-	for code := range a.codes {
-		holderCount, requiredCount := 0, code.dataCount+next.getFaultLimit()
-		if needsMargin {
-			requiredCount += next.getMargin()
+	holderCount, spareCount := 0, next.getFaultLimit()
+	if needsMargin {
+		spareCount += next.getMargin()
+	}
+	for _, member := range next.voters.listMembers() {
+		if r.holders.contains(member) {
+			holderCount++
 		}
-		for member, position := range a.positions {
-			if r.holders.contains(member) && position < max(minimumFragmentCount, code.memberCount*3/2) {
-				holderCount++
-			}
+	}
+	for _, earlier := range chain {
+		if _, hasPolicy := earlier.findSetting(fullCopySetting); hasPolicy {
+			requiredCount := next.countSufficientVoters(earlier.getDataCount()) + spareCount
+			require(holderCount >= requiredCount, "%d voters of epoch %d hold the coded history, expected %d", holderCount, next.epoch, requiredCount)
 		}
-		require(holderCount >= requiredCount, "%d voters of epoch %d hold the coded history, expected %d", holderCount, next.epoch, requiredCount)
 	}
 }

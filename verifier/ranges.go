@@ -14,10 +14,10 @@ type rangeDescriptor struct {
 }
 
 type custodyCertificate struct {
-	descriptor                    rangeDescriptor
-	epoch, memberCount, dataCount int
-	custody                       []byte
-	signatures                    memberSignatures
+	descriptor       rangeDescriptor
+	epoch, dataCount int
+	custody          []byte
+	signatures       memberSignatures
 }
 
 type expiryCertificate struct {
@@ -51,7 +51,7 @@ func (d *decoder) readRangeDescriptor() rangeDescriptor {
 
 func (d *decoder) readCustodyCertificate() (c custodyCertificate) {
 	start := d.remaining
-	c.descriptor, c.epoch, c.memberCount, c.dataCount = d.readRangeDescriptor(), d.readU32(), d.readU8(), d.readU8()
+	c.descriptor, c.epoch, c.dataCount = d.readRangeDescriptor(), d.readU32(), d.readU8()
 	require(d.readUnsigned(4, 1<<30) > 0, "content_length is 0")
 	d.readHash()
 	c.custody, c.signatures = d.getBytesSince(start), d.readMemberSignatures()
@@ -77,7 +77,8 @@ func (r certifiedRanges) encodeSection() []byte {
 }
 
 func (s *rangeSeries) appendRange(r rangeDescriptor, statement []byte) {
-	require(uint64(r.number) == s.statements.size && r.firstHeight == s.lastHeight+1 && r.firstIndex == s.endIndex,
+	isContiguous := r.firstHeight == s.lastHeight+1 && r.firstIndex == s.endIndex
+	require(uint64(r.number) == s.statements.size && (isContiguous || r.number == 0 && r.firstHeight > 0),
 		"range %d does not follow the %d ranges that end at height %d", r.number, s.statements.size, s.lastHeight)
 	s.lastHeight, s.endIndex = r.lastHeight, r.endIndex
 	s.statements.appendLeaf(hashLeaf(statement))
@@ -110,14 +111,15 @@ func (c custodyCertificate) applyRecord(state *shardState, header *blockHeader) 
 	fullCopyMillis, hasPolicy := newest.findSetting(fullCopySetting)
 	require(hasPolicy && state.reputation.timeMillis-c.descriptor.timeMillis >= max(fullCopyMillis, minimumFullCopyMillis),
 		"no policy allows coding range %d at log time %d", c.descriptor.number, state.reputation.timeMillis)
-	require(codeParameters{c.memberCount, c.dataCount} == computeAssignment(state.chain).getCode(),
-		"range %d has a code of %d of %d fragments", c.descriptor.number, c.dataCount, c.memberCount)
+	require(c.dataCount == newest.getDataCount(), "range %d has k = %d, expected %d", c.descriptor.number, c.dataCount, newest.getDataCount())
 	holderCount := newest.getRequiredHolderCount()
 	require(len(c.signatures) >= holderCount, "range %d has %d holders, expected at least %d", c.descriptor.number, len(c.signatures), holderCount)
 	newest.signingKeys.verifyQuorum(buildMessage(tagCustody, state.origin.encodeBinary(), c.custody), c.signatures)
 	state.ranges.coded.appendRange(c.descriptor, c.custody)
 	state.ranges.holders = memberSet{}
-	for member := range c.signatures {
-		state.ranges.holders.add(member)
+	if state.pending == nil {
+		for member := range c.signatures {
+			state.ranges.holders.add(member)
+		}
 	}
 }

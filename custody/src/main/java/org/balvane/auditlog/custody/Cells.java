@@ -23,6 +23,9 @@ record Cells(int fragmentIndex, Bytes data, RangeProof cellProof, Hash fragmentH
         implements Encodable {
     static final int MAX_LENGTH = StripeRun.MAX_STRIPE_COUNT * CodeParameters.CELL_BYTES + 4096;
 
+    /** A member's fragments are no longer than the content, and each has its proofs. */
+    static final int MAX_LIST_LENGTH = StripeRun.TARGET_CONTENT_BYTES + CodeParameters.MAX_DATA_COUNT * 4096;
+
     static Cells readFrom(Decoder decoder) {
         return new Cells(
                 decoder.readU8(),
@@ -30,6 +33,12 @@ record Cells(int fragmentIndex, Bytes data, RangeProof cellProof, Hash fragmentH
                 RangeProof.readFrom(decoder),
                 decoder.readHash(),
                 decoder.readList("fragment proof hash", MerkleProofs.MAX_PROOF_LENGTH, Decoder::readHash));
+    }
+
+    /** Decodes the cells of all of a member's fragments. */
+    static List<Cells> decodeList(Bytes encoded) {
+        return Decoder.decode(
+                encoded, decoder -> decoder.readList("fragment", CodeParameters.MAX_FRAGMENT_COUNT, Cells::readFrom));
     }
 
     Bytes getCell(int index) {

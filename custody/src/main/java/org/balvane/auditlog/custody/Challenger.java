@@ -2,8 +2,8 @@ package org.balvane.auditlog.custody;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.history.Custody;
@@ -60,17 +60,14 @@ final class Challenger {
             long number = failedMembers.contains(member) && failedNumbers[member] >= firstNumber
                     ? failedNumbers[member]
                     : ThreadLocalRandom.current().nextLong(firstNumber, endNumber);
-            int position = FragmentAssignment.compute(state.getConfigurations())
-                    .positionsByMember()
-                    .getOrDefault(member, 0);
-            recordResult(
-                    member,
-                    number,
-                    hasFragment(member, position, store.getCatalog().read(number)));
+            Custody custody = store.getCatalog().read(number);
+            List<Integer> fragments = FragmentAssignment.compute(state.getConfigurations(), custody.code())
+                    .getFragments(member);
+            recordResult(member, number, hasFragments(member, fragments, custody));
         }
     }
 
-    private boolean hasFragment(int member, int position, Custody custody) throws InterruptedException {
+    private boolean hasFragments(int member, List<Integer> fragments, Custody custody) throws InterruptedException {
         StripeRun run = new StripeRun(custody, ThreadLocalRandom.current().nextInt(custody.getStripeCount()), 1);
         return peers.gatherFrom(
                 MemberSet.of(member),
@@ -78,9 +75,12 @@ final class Challenger {
                 1,
                 TIMEOUT,
                 (_, body) -> {
-                    Cells cells = Decoder.decode(body, Cells::readFrom);
-                    cells.verify(run);
-                    return cells.fragmentIndex() == custody.getFragmentIndex(position);
+                    List<Cells> supplied = Cells.decodeList(body);
+                    return new StripeDecoder(run).addCells(supplied)
+                            && supplied.stream()
+                                    .map(Cells::fragmentIndex)
+                                    .toList()
+                                    .containsAll(fragments);
                 });
     }
 

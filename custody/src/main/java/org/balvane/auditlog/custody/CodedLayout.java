@@ -33,6 +33,11 @@ record CodedLayout(Path directory) {
         return directory.resolve(PENDING_NAME);
     }
 
+    /** Names the epoch whose fragments all range files have. */
+    Path getAssignmentFile() {
+        return directory.resolve("assignment");
+    }
+
     Path getTemporaryFile() {
         return directory.resolve("incomplete");
     }

@@ -15,7 +15,6 @@ import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
-import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
@@ -57,9 +56,6 @@ final class Custodian {
     /** The number of ranges below which no file is left. */
     private long deletedCount;
 
-    /** Of the pending epoch if there is one, and else of the newest. */
-    private @Nullable FragmentAssignment assignment;
-
     private @Nullable CustodyClaim claim;
     private long nextClaimNanos;
 
@@ -83,13 +79,13 @@ final class Custodian {
 
     /** Does the most urgent step for the checkpointed {@code state}. Returns false if the node must now wait for the log or its peers. */
     boolean runStep(LedgerState state) throws IOException, VerificationException, InterruptedException {
-        if (!updatePosition(state)) {
+        if (!store.getFragments().update(state)) {
             return false;
         }
         store.dropDamagedRows();
         if (!isPendingRead) {
             RangeFile file = store.readPending();
-            pending = file == null ? null : file.getCustody();
+            pending = file == null || !store.getFragments().isOwnFile(file) ? null : file.getCustody();
             isPendingRead = true;
         }
         RangeSeries logged = state.getRanges().coded();
@@ -110,6 +106,8 @@ final class Custodian {
             holdRange(store.getCatalog().read(store.getHeldCount()), state);
         } else if (!store.getSuspects().isEmpty()) {
             repairNextSuspect(state);
+        } else if (sweepNextFile(state)) {
+            return true;
         } else if (known.equals(logged)) {
             if (!keepsFullCopies) {
                 log.getMaintenance().deleteCodedSegments(known.endIndex());
@@ -130,24 +128,6 @@ final class Custodian {
             return false;
         }
         return true;
-    }
-
-    /** Returns false while {@code state} is from before this member joined. */
-    private boolean updatePosition(LedgerState state) {
-        SignedConfiguration change = state.getPendingConfiguration();
-        FragmentAssignment known = assignment;
-        if (known == null
-                || known.configuration().epoch() != state.getConfigurations().getEpoch() + (change == null ? 0 : 1)) {
-            FragmentAssignment current = FragmentAssignment.compute(state.getConfigurations());
-            assignment = change == null ? current : current.computeSuccessor(change.configuration());
-            Integer position = current.positionsByMember()
-                    .getOrDefault(
-                            store.getMember(), assignment.positionsByMember().get(store.getMember()));
-            if (position != null) {
-                store.setPosition(position);
-            }
-        }
-        return store.getPosition() >= 0;
     }
 
     private boolean deleteExpiredFiles() throws IOException {
@@ -206,13 +186,31 @@ final class Custodian {
     private void holdRange(Custody custody, LedgerState state)
             throws IOException, VerificationException, InterruptedException {
         RangeFile file = custody.equals(pending) ? store.readPending() : null;
-        if (file != null && file.getCustody().equals(custody)) {
+        if (file != null
+                && file.getCustody().equals(custody)
+                && store.getFragments().isComplete(file)) {
             store.publish(
                     file.path(), store.getLayout().getRangeFile(custody.range().number()));
         } else {
             restoreFile(custody, state);
         }
         store.markHeld(custody.range());
+    }
+
+    /** Adds the fragments that a change of the voters has assigned to this member. Returns false if no file lacks any. */
+    private boolean sweepNextFile(LedgerState state) throws IOException, VerificationException, InterruptedException {
+        AssignedFragments fragments = store.getFragments();
+        long number = Math.max(fragments.getSweptCount(), store.getExpired().rangeCount());
+        if (number >= store.getHeldCount()) {
+            fragments.finishSweep();
+            return false;
+        }
+        Custody custody = store.getCatalog().read(number);
+        if (fragments.hasNewIndexes(custody.code()) && !store.queryFile(custody, fragments::isComplete)) {
+            restoreFile(custody, state);
+        }
+        fragments.setSweptCount(number + 1);
+        return true;
     }
 
     /** Takes the suspects in turn, so that one that cannot be repaired holds up no other. */
@@ -251,11 +249,12 @@ final class Custodian {
                             state.getHeader().summary().timeMillis())) {
                 return;
             }
+            CodeParameters code = CodeParameters.of(configuration);
             RangeWriter.Target target = new RangeWriter.Target(
                     coded.getCount(),
                     configuration.epoch(),
-                    FragmentAssignment.compute(state.getConfigurations()).getCode(),
-                    store.getPosition());
+                    code,
+                    store.getFragments().getIndexes(code));
             Custody custody = coder.codeOwnCopy(target, coded.lastHeight() + 1, end.height(), state);
             store.publish(
                     store.getLayout().getTemporaryFile(), store.getLayout().getPendingFile());

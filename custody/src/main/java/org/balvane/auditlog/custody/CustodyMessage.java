@@ -61,7 +61,7 @@ sealed interface CustodyMessage extends Encodable {
         }
     }
 
-    /** Asks for {@link Cells}. */
+    /** Asks for a list of {@link Cells}, one for each fragment that the peer holds. */
     record GetCells(long id, long rangeNumber, int firstStripe, int stripeCount) implements Request {
         @Override
         public void writeTo(Encoder encoder) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.history.Custody;
@@ -81,8 +82,9 @@ final class CustodyServer {
             case CustodyMessage.GetCells get -> {
                 StripeRun run =
                         new StripeRun(readHeldStatement(get.rangeNumber()), get.firstStripe(), get.stripeCount());
-                yield store.queryFile(run.custody(), file -> file.readCells(run))
-                        .encode();
+                yield new Encoder()
+                        .writeList(store.queryFile(run.custody(), file -> file.readCells(run)))
+                        .toBytes();
             }
             case CustodyMessage.GetHeaders get ->
                 store.queryFile(readHeldStatement(get.rangeNumber()), RangeFile::readEncodedHeaders);

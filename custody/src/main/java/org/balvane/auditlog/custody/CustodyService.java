@@ -89,7 +89,7 @@ public final class CustodyService implements AutoCloseable {
     public boolean admitMessage(int member, int tag, int length) {
         CustodyMessage.CODEC.checkType(tag, length);
         // Cells that a hedged request has made redundant are not their sender's fault.
-        return length <= Cells.MAX_LENGTH || gatherer.isWaitingFor(member);
+        return length <= Cells.MAX_LIST_LENGTH || gatherer.isWaitingFor(member);
     }
 
     /** Does not block; throws {@link FormatException} for a malformed message. */

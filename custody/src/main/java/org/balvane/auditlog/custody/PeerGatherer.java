@@ -15,7 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
@@ -67,12 +69,39 @@ final class PeerGatherer {
             Duration timeout,
             Receiver receiver)
             throws InterruptedException {
+        AtomicInteger missingCount = new AtomicInteger(answerCount);
+        return runRound(peers, createRequest, missingCount::get, timeout, (peer, body) -> {
+            if (receiver.accept(peer, body)) {
+                missingCount.decrementAndGet();
+                return true;
+            }
+            return false;
+        });
+    }
+
+    /** Asks until {@code countMissingAnswers} is 0, for answers of unequal worth. Returns false if that fails within {@code timeout}. */
+    boolean gatherMissing(
+            LongFunction<CustodyMessage.Request> createRequest,
+            IntSupplier countMissingAnswers,
+            Duration timeout,
+            Receiver receiver)
+            throws InterruptedException {
+        return runRound(host.getConnectedPeers(), createRequest, countMissingAnswers, timeout, receiver);
+    }
+
+    private boolean runRound(
+            MemberSet peers,
+            LongFunction<CustodyMessage.Request> createRequest,
+            IntSupplier countMissingAnswers,
+            Duration timeout,
+            Receiver receiver)
+            throws InterruptedException {
         long id = ThreadLocalRandom.current().nextLong();
         Call call = new Call(ConcurrentHashMap.newKeySet(), new LinkedBlockingQueue<>());
         callsById.put(id, call);
         try {
             return new Round(peers, call, CustodyMessage.CODEC.encode(createRequest.apply(id)), receiver)
-                    .run(answerCount, timeout);
+                    .run(countMissingAnswers, timeout);
         } finally {
             callsById.remove(id);
         }
@@ -109,7 +138,8 @@ final class PeerGatherer {
             latencies.forEach(latency -> unaskedPeers.add(latency.getKey()));
         }
 
-        boolean run(int answerCount, Duration timeout) throws InterruptedException {
+        boolean run(IntSupplier countMissingAnswers, Duration timeout) throws InterruptedException {
+            int answerCount = countMissingAnswers.getAsInt();
             long deadlineNanos = System.nanoTime() + timeout.toNanos();
             long hedgeNanos = System.nanoTime() + HEDGE_DELAY.toNanos();
             askPeers(answerCount);
@@ -126,10 +156,12 @@ final class PeerGatherer {
                     }
                     askPeers(Math.max(answerCount, requestNanosByPeer.size()));
                     hedgeNanos = System.nanoTime() + (unaskedPeers.isEmpty() ? RESEND_DELAY : HEDGE_DELAY).toNanos();
-                } else if (acceptAnswer(answer.getKey(), answer.getValue())) {
-                    missingCount--;
                 } else {
-                    askPeers(1);
+                    acceptAnswer(answer.getKey(), answer.getValue());
+                    if (countMissingAnswers.getAsInt() == missingCount) {
+                        askPeers(1);
+                    }
+                    missingCount = countMissingAnswers.getAsInt();
                 }
             }
             return true;
@@ -147,18 +179,16 @@ final class PeerGatherer {
             host.send(peers, request);
         }
 
-        private boolean acceptAnswer(int peer, Bytes body) {
+        private void acceptAnswer(int peer, Bytes body) {
             long elapsedNanos = System.nanoTime() - Objects.requireNonNull(requestNanosByPeer.remove(peer));
             if (body.length() == 0) {
-                return false;
+                return;
             }
             try {
-                boolean isNew = receiver.accept(peer, body);
+                receiver.accept(peer, body);
                 latencyNanos.set(peer, elapsedNanos);
-                return isNew;
             } catch (VerificationException | FormatException e) {
                 LOG.warn("Rejected coded history from member {}: {}", peer, e.getMessage());
-                return false;
             }
         }
     }

@@ -41,11 +41,12 @@ final class PeerSource implements ContentReader.Source {
             }
         }
         try {
-            peers.gather(
+            int fragmentsPerPeer = store.getFragments().countPerVoter(custody.code());
+            peers.gatherMissing(
                     id -> new CustodyMessage.GetCells(id, number, run.firstStripe(), run.stripeCount()),
-                    decoder.countMissingFragments(),
+                    () -> Math.ceilDiv(decoder.countMissingFragments(), fragmentsPerPeer),
                     TIMEOUT,
-                    (_, body) -> decoder.addCells(Decoder.decode(body, Cells::readFrom)));
+                    (_, body) -> decoder.addCells(Cells.decodeList(body)));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while fetching " + custody.range());

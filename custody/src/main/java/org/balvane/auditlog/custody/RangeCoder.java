@@ -63,8 +63,11 @@ final class RangeCoder {
     void restoreFragment(Custody custody, LedgerState newest)
             throws IOException, VerificationException, InterruptedException {
         RangeDescriptor range = custody.range();
-        RangeWriter.Target target =
-                new RangeWriter.Target(range.number(), custody.epoch(), custody.code(), store.getPosition());
+        RangeWriter.Target target = new RangeWriter.Target(
+                range.number(),
+                custody.epoch(),
+                custody.code(),
+                store.getFragments().getIndexes(custody.code()));
         Custody restored;
         try {
             restored = codeOwnCopy(target, range.firstHeight(), range.lastHeight(), newest);
@@ -115,7 +118,8 @@ final class RangeCoder {
 
     private Custody readBack(Custody written) throws IOException, InterruptedException {
         if (!RangeFile.readBack(store.getLayout().getTemporaryFile(), pacer::pace)
-                .isFragmentOf(written, store.getPosition())) {
+                .getCustody()
+                .equals(written)) {
             throw new IOException("the fragment of " + written.range() + " reads back as another");
         }
         return written;

@@ -2,23 +2,27 @@ package org.balvane.auditlog.custody;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.KeyIndex;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.merkle.RangeProof;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.PageCache;
 import org.balvane.auditlog.storage.ReadableFile;
 
 /**
- * What one member keeps of a coded range: its fragment, the key index, the {@link RangeHeaders}, a {@link RangeSummary} and a footer.
+ * What one member keeps of a coded range: its fragments, the key index, the {@link RangeHeaders}, a {@link RangeSummary} and a footer.
  * Every read verifies a hash, and throws {@link FormatException} if the file is damaged. Immutable.
  */
 record RangeFile(Path path, RangeSummary summary) {
@@ -58,19 +62,19 @@ record RangeFile(Path path, RangeSummary summary) {
         return summary.custody();
     }
 
-    boolean isFragmentOf(Custody custody, int position) {
-        return getCustody().equals(custody) && summary.fragmentIndex() == custody.getFragmentIndex(position);
+    boolean hasFragments(List<Integer> fragmentIndexes) {
+        return summary.getFragmentIndexes().containsAll(fragmentIndexes);
     }
 
-    Cells readCells(StripeRun run) throws IOException {
-        return readCells(run, buildCellTree());
+    List<Cells> readCells(StripeRun run) throws IOException {
+        return readCells(run, buildCellTrees());
     }
 
     Bytes readEncodedHeaders() throws IOException {
         int length =
                 FormatException.checkRange("the headers' length", summary.headersLength(), 0, RangeHeaders.MAX_LENGTH);
         return checkHash(
-                "headers", read(getCustody().getFragmentLength() + getPostingsLength(), length), summary.headersHash());
+                "headers", read(summary.getCellsLength() + getPostingsLength(), length), summary.headersHash());
     }
 
     RangeHeaders readHeaders() throws IOException {
@@ -87,7 +91,7 @@ record RangeFile(Path path, RangeSummary summary) {
                     .prove(
                             key,
                             range.getEntryCount(),
-                            (offset, length) -> read(getCustody().getFragmentLength() + offset, length))
+                            (offset, length) -> read(summary.getCellsLength() + offset, length))
                     .verify(range, key);
         } catch (VerificationException e) {
             throw new FormatException("the key index is altered: " + e.getMessage(), e);
@@ -100,13 +104,13 @@ record RangeFile(Path path, RangeSummary summary) {
         PageCache.dropPages(path);
         RangeFile file = open(path);
         Custody custody = file.getCustody();
-        MemoryTree tree = file.buildCellTree();
+        List<MemoryTree> trees = file.buildCellTrees();
         for (int offset = 0; offset < custody.contentLength(); ) {
             StripeRun run = StripeRun.findAt(custody, offset);
-            throttle.acquire(file.readCells(run, tree).data().length());
+            throttle.acquire(file.readCells(run, trees).size() * run.getFragmentLength());
             offset += run.getContentLength();
         }
-        KeyIndex keys = KeyIndex.build(file.read(custody.getFragmentLength(), file.getPostingsLength()));
+        KeyIndex keys = KeyIndex.build(file.read(file.summary.getCellsLength(), file.getPostingsLength()));
         if (!keys.equals(file.summary.keys())
                 || !keys.computeRoot().equals(custody.range().keyRoot())) {
             throw new FormatException("the key index does not match its certified root");
@@ -115,29 +119,46 @@ record RangeFile(Path path, RangeSummary summary) {
         return file;
     }
 
-    private Cells readCells(StripeRun run, MemoryTree tree) throws IOException {
-        Cells cells = new Cells(
-                summary.fragmentIndex(),
-                read(run.getFragmentOffset(), run.getFragmentLength()),
-                RangeProof.build(
-                        tree,
-                        run.firstStripe(),
-                        run.firstStripe() + run.stripeCount(),
-                        summary.cellHashes().size()),
-                tree.computeRoot(),
-                summary.fragmentProof());
-        try {
-            cells.verify(run);
-            return cells;
-        } catch (VerificationException e) {
-            throw new FormatException("the fragment is altered after offset " + run.getFragmentOffset(), e);
+    private List<Cells> readCells(StripeRun run, List<MemoryTree> trees) throws IOException {
+        Bytes stripes = read(trees.size() * run.getFragmentOffset(), trees.size() * run.getFragmentLength());
+        MemoryTree roots = new MemoryTree(summary.fragmentRoots());
+        List<Cells> result = new ArrayList<>();
+        for (RangeSummary.Fragment fragment : summary.fragments()) {
+            MemoryTree tree = trees.get(result.size());
+            Encoder data = new Encoder(run.getFragmentLength());
+            while (data.getLength() < run.getFragmentLength()) {
+                int cellLength = Math.min(CodeParameters.CELL_BYTES, run.getFragmentLength() - data.getLength());
+                data.writeRaw(stripes.slice(trees.size() * data.getLength() + result.size() * cellLength, cellLength));
+            }
+            Cells cells = new Cells(
+                    fragment.index(),
+                    data.toBytes(),
+                    RangeProof.build(
+                            tree,
+                            run.firstStripe(),
+                            run.firstStripe() + run.stripeCount(),
+                            fragment.cellHashes().size()),
+                    tree.computeRoot(),
+                    MerkleProofs.buildInclusionProof(
+                            roots, fragment.index(), summary.fragmentRoots().size()));
+            try {
+                cells.verify(run);
+            } catch (VerificationException e) {
+                throw new FormatException("the fragment is altered after offset " + run.getFragmentOffset(), e);
+            }
+            result.add(cells);
         }
+        return result;
     }
 
-    private MemoryTree buildCellTree() {
+    private List<MemoryTree> buildCellTrees() {
         int stripeCount = getCustody().getStripeCount();
-        FormatException.checkRange("cell count", summary.cellHashes().size(), stripeCount, stripeCount);
-        return new MemoryTree(summary.cellHashes());
+        List<MemoryTree> trees = new ArrayList<>();
+        for (RangeSummary.Fragment fragment : summary.fragments()) {
+            FormatException.checkRange("cell count", fragment.cellHashes().size(), stripeCount, stripeCount);
+            trees.add(new MemoryTree(fragment.cellHashes()));
+        }
+        return trees;
     }
 
     private int getPostingsLength() {

@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.history.Custody;
-import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.ledger.CertifiedRanges;
@@ -39,7 +38,7 @@ public final class RangeStore {
     private volatile LruCache<Custody, RangeFile> files = new LruCache<>(CACHED_FILE_COUNT);
     private volatile @Nullable RangeDescriptor lastHeld;
     private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
-    private volatile int position = -1;
+    private final AssignedFragments fragments;
 
     interface FileQuery<T> {
         T run(RangeFile file) throws IOException;
@@ -51,6 +50,7 @@ public final class RangeStore {
         this.onDamage = onDamage;
         layout = CodedLayout.of(dataDirectory);
         catalog = new CustodyCatalog(layout.getCatalog());
+        fragments = new AssignedFragments(member, layout);
     }
 
     CodedLayout getLayout() {
@@ -61,13 +61,8 @@ public final class RangeStore {
         return member;
     }
 
-    /** Returns the member's position in the {@link FragmentAssignment}, or -1 until it is known. */
-    int getPosition() {
-        return position;
-    }
-
-    void setPosition(int newPosition) {
-        position = newPosition;
+    AssignedFragments getFragments() {
+        return fragments;
     }
 
     CertifiedRanges.Prefix getExpired() {
@@ -159,14 +154,14 @@ public final class RangeStore {
         }
     }
 
-    /** Returns the pending file, or null if it is absent, damaged or not this member's. */
+    /** Returns the pending file, or null if it is absent or damaged. */
     @Nullable
     RangeFile readPending() throws IOException, InterruptedException {
         try {
             RangeFile file = RangeFile.readBack(layout.getPendingFile(), _ -> {});
             // A killed process may have left its name unsynced.
             AtomicFiles.syncDirectory(layout.directory());
-            return checkStatement(file, file.getCustody());
+            return file;
         } catch (NoSuchFileException | FormatException _) {
             return null;
         }
@@ -182,7 +177,7 @@ public final class RangeStore {
     }
 
     private RangeFile checkStatement(RangeFile file, Custody custody) {
-        if (!file.isFragmentOf(custody, position)) {
+        if (!file.getCustody().equals(custody) || fragments.isUnexpectedlyIncomplete(file)) {
             throw new FormatException("the file is not the fragment of member " + member + " of " + custody.range());
         }
         return file;

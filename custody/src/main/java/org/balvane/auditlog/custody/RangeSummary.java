@@ -4,8 +4,10 @@ import java.util.List;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.KeyIndex;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
@@ -13,15 +15,15 @@ import org.balvane.auditlog.format.merkle.MerkleFrontier;
 /**
  * The tables at the end of a range file. All follow from the content, so they need no certificate.
  *
- * @param fragmentProof leads from the root over {@code cellHashes} to the certified fragment root
+ * @param fragments in the order in which each stripe has their cells
+ * @param fragmentRoots of all fragments of the code; the certified fragment root is over them
  * @param nodes the roots of the log's subtrees from {@link #MIN_NODE_LEVEL} up that end in the range, in post-order
  * @param producers in ascending order
  */
 record RangeSummary(
         Custody custody,
-        int fragmentIndex,
-        List<Hash> cellHashes,
-        List<Hash> fragmentProof,
+        List<Fragment> fragments,
+        List<Hash> fragmentRoots,
         int headersLength,
         Hash headersHash,
         int firstBlockOffset,
@@ -35,6 +37,26 @@ record RangeSummary(
 
     /** The length of a row of the bundle table, at the end of the content. */
     static final int BUNDLE_ROW_BYTES = 16;
+
+    record Fragment(int index, List<Hash> cellHashes) implements Encodable {
+        static Fragment readFrom(Decoder decoder) {
+            return new Fragment(decoder.readU8(), readHashes(decoder));
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeU8(index).writeList(cellHashes);
+        }
+    }
+
+    RangeSummary {
+        int fragmentCount = custody.code().getFragmentCount();
+        FormatException.checkRange("fragment count", fragments.size(), 1, fragmentCount);
+        FormatException.checkRange("fragment root count", fragmentRoots.size(), fragmentCount, fragmentCount);
+        for (Fragment fragment : fragments) {
+            FormatException.checkRange("fragment index", fragment.index(), 0, fragmentCount - 1);
+        }
+    }
 
     /** A producer's sequence numbers in the range, and its rows in the bundle table. */
     record ProducerRow(ProducerId producer, long firstSequence, long endSequence, int firstBundleRow, int bundleCount)
@@ -61,8 +83,7 @@ record RangeSummary(
     static RangeSummary readFrom(Decoder decoder) {
         return new RangeSummary(
                 Custody.readFrom(decoder),
-                decoder.readU8(),
-                readHashes(decoder),
+                decoder.readList("fragment", CodeParameters.MAX_FRAGMENT_COUNT, Fragment::readFrom),
                 readHashes(decoder),
                 decoder.readU32(),
                 decoder.readHash(),
@@ -71,6 +92,15 @@ record RangeSummary(
                 readHashes(decoder),
                 KeyIndex.readFrom(decoder),
                 decoder.readList("producer", KeyIndex.MAX_ENTRY_COUNT, ProducerRow::readFrom));
+    }
+
+    List<Integer> getFragmentIndexes() {
+        return fragments.stream().map(Fragment::index).toList();
+    }
+
+    /** Returns the length of all cells, with which the file starts. */
+    int getCellsLength() {
+        return Math.multiplyExact(fragments.size(), custody.getFragmentLength());
     }
 
     int getBundleTableOffset() {
@@ -87,9 +117,8 @@ record RangeSummary(
     @Override
     public void writeTo(Encoder encoder) {
         encoder.write(custody)
-                .writeU8(fragmentIndex)
-                .writeList(cellHashes)
-                .writeList(fragmentProof)
+                .writeList(fragments)
+                .writeList(fragmentRoots)
                 .writeU32(headersLength)
                 .write(headersHash)
                 .writeU32(firstBlockOffset)

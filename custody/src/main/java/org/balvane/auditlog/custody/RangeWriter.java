@@ -49,12 +49,8 @@ final class RangeWriter implements Closeable {
     private BlockHeader last;
     private long syncedLength;
 
-    /** Which fragment to write. */
-    record Target(long rangeNumber, int epoch, CodeParameters code, int position) {
-        int getFragmentIndex() {
-            return Custody.getFragmentIndex(code, rangeNumber, position);
-        }
-    }
+    /** Which fragments to write. {@code fragmentIndexes} ascend. */
+    record Target(long rangeNumber, int epoch, CodeParameters code, List<Integer> fragmentIndexes) {}
 
     private static final class ProducerBundles {
         final Encoder rows = new Encoder(RangeSummary.BUNDLE_ROW_BYTES);
@@ -75,7 +71,7 @@ final class RangeWriter implements Closeable {
         channel = FileChannel.open(
                 file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
         output = Channels.newOutputStream(channel);
-        content = new StripeEncoder(target.code(), target.getFragmentIndex(), output);
+        content = new StripeEncoder(target.code(), target.fragmentIndexes(), output);
         try {
             content.append(encodedStart);
         } catch (IOException e) {
@@ -136,9 +132,8 @@ final class RangeWriter implements Closeable {
         Bytes encodedHeaders = headers.encode();
         RangeSummary summary = new RangeSummary(
                 custody,
-                target.getFragmentIndex(),
-                coded.cellHashes(),
-                coded.fragmentProof(),
+                coded.fragments(),
+                coded.fragmentRoots(),
                 encodedHeaders.length(),
                 Hash.compute(encodedHeaders),
                 firstBlockOffset,

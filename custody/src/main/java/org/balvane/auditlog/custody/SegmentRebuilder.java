@@ -108,8 +108,7 @@ public final class SegmentRebuilder {
         }
         for (long number : numbers) {
             List<RangeFile> files = selectFiles(number);
-            if (!files.isEmpty()
-                    && files.size() >= files.getFirst().getCustody().code().dataCount()) {
+            if (hasEnoughFragments(files)) {
                 return number;
             }
         }
@@ -118,9 +117,16 @@ public final class SegmentRebuilder {
 
     /** Members write their pending files at different times, so too few of those are no loss. */
     private static boolean isUncertified(List<RangeFile> files) {
-        return files.stream()
-                .allMatch(file -> CodedLayout.isPending(file.path())
-                        && files.size() < file.getCustody().code().dataCount());
+        return !hasEnoughFragments(files) && files.stream().allMatch(file -> CodedLayout.isPending(file.path()));
+    }
+
+    private static boolean hasEnoughFragments(List<RangeFile> files) {
+        return !files.isEmpty()
+                && files.stream()
+                                .flatMap(file -> file.summary().getFragmentIndexes().stream())
+                                .distinct()
+                                .count()
+                        >= files.getFirst().getCustody().code().dataCount();
     }
 
     private void readSegmentStarts(CodedDirectory directory) {

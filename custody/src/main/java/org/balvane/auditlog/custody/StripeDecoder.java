@@ -1,6 +1,7 @@
 package org.balvane.auditlog.custody;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
@@ -19,10 +20,14 @@ final class StripeDecoder {
         this.run = run;
     }
 
-    /** Returns false if it has that fragment already. */
-    boolean addCells(Cells cells) throws VerificationException {
-        cells.verify(run);
-        return cellsByFragment.putIfAbsent(cells.fragmentIndex(), cells) == null;
+    /** Returns false if it has all those fragments already. */
+    boolean addCells(List<Cells> fragments) throws VerificationException {
+        int knownCount = cellsByFragment.size();
+        for (Cells cells : fragments) {
+            cells.verify(run);
+            cellsByFragment.putIfAbsent(cells.fragmentIndex(), cells);
+        }
+        return cellsByFragment.size() > knownCount;
     }
 
     int countMissingFragments() {

@@ -13,25 +13,26 @@ import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.merkle.MemoryTree;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.balvane.auditlog.format.merkle.MerkleHashes;
-import org.balvane.auditlog.format.merkle.MerkleProofs;
 
-/** Codes a stream of content. It hashes every fragment and writes one, and holds one stripe in memory. Not thread-safe. */
+/** Codes a stream of content. It hashes every fragment and writes some, stripe by stripe, and holds one stripe in memory. Not thread-safe. */
 final class StripeEncoder {
     private final CodeParameters code;
-    private final int fragmentIndex;
-    private final OutputStream fragment;
+    private final List<Integer> fragmentIndexes;
+    private final OutputStream output;
     private final ByteBuffer stripe;
     private final List<MerkleFrontier> fragmentTrees;
-    private final List<Hash> cellHashes = new ArrayList<>();
+    private final List<List<Hash>> cellHashes;
     private int contentLength;
 
-    /** @param fragmentProof leads from the root over {@code cellHashes} to {@code fragmentRoot} */
-    record Result(int contentLength, Hash fragmentRoot, List<Hash> cellHashes, List<Hash> fragmentProof) {}
+    record Result(
+            int contentLength, Hash fragmentRoot, List<RangeSummary.Fragment> fragments, List<Hash> fragmentRoots) {}
 
-    StripeEncoder(CodeParameters code, int fragmentIndex, OutputStream fragment) {
+    StripeEncoder(CodeParameters code, List<Integer> fragmentIndexes, OutputStream output) {
         this.code = code;
-        this.fragmentIndex = fragmentIndex;
-        this.fragment = fragment;
+        this.fragmentIndexes = fragmentIndexes;
+        this.output = output;
+        cellHashes =
+                fragmentIndexes.stream().<List<Hash>>map(_ -> new ArrayList<>()).toList();
         stripe = ByteBuffer.allocate(code.getStripeBytes());
         fragmentTrees = new ArrayList<>(Collections.nCopies(code.getFragmentCount(), MerkleFrontier.EMPTY));
     }
@@ -52,13 +53,13 @@ final class StripeEncoder {
         if (stripe.position() > 0) {
             encodeStripe();
         }
-        MemoryTree tree = new MemoryTree(
-                fragmentTrees.stream().map(MerkleFrontier::computeRoot).toList());
-        return new Result(
-                contentLength,
-                tree.computeRoot(),
-                cellHashes,
-                MerkleProofs.buildInclusionProof(tree, fragmentIndex, code.getFragmentCount()));
+        List<Hash> roots =
+                fragmentTrees.stream().map(MerkleFrontier::computeRoot).toList();
+        List<RangeSummary.Fragment> fragments = new ArrayList<>();
+        for (int index : fragmentIndexes) {
+            fragments.add(new RangeSummary.Fragment(index, cellHashes.get(fragments.size())));
+        }
+        return new Result(contentLength, new MemoryTree(roots).computeRoot(), fragments, roots);
     }
 
     private void encodeStripe() throws IOException {
@@ -68,9 +69,10 @@ final class StripeEncoder {
             Bytes cell = cells.get(index);
             Hash hash = MerkleHashes.hashLeaf(cell);
             fragmentTrees.set(index, fragmentTrees.get(index).append(hash.toBytes()));
-            if (index == fragmentIndex) {
-                cellHashes.add(hash);
-                fragment.write(cell.array(), cell.offset(), cell.length());
+            int ordinal = fragmentIndexes.indexOf(index);
+            if (ordinal >= 0) {
+                cellHashes.get(ordinal).add(hash);
+                output.write(cell.array(), cell.offset(), cell.length());
             }
         }
         stripe.clear();

@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.history.Custody;
 /** Consecutive stripes of a coded range: the unit in which its content is fetched, decoded and cached. */
 record StripeRun(Custody custody, int firstStripe, int stripeCount) {
     static final int MAX_STRIPE_COUNT = 16;
-    private static final int TARGET_CONTENT_BYTES = 1 << 20;
+    static final int TARGET_CONTENT_BYTES = 1 << 20;
 
     StripeRun {
         FormatException.checkRange("stripe count", stripeCount, 1, MAX_STRIPE_COUNT);

@@ -9,7 +9,6 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.ledger.TestChain;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +45,7 @@ class ChangingHoldersTest {
         shard.stopNode(3);
         SignedConfiguration change = announceChange(1, MemberSet.of(3));
         while (shard.runRound()) {}
-        assertThat(chain.getState().findViolation(change)).contains("distinct fragments");
+        assertThat(chain.getState().findViolation(change)).contains("hold their fragments");
 
         shard.wipeNode(4).awaitsBackfill = true;
         activateChange(change);
@@ -90,12 +89,63 @@ class ChangingHoldersTest {
         for (int member = 0; member < 8; member++) {
             shard.stopNode(member);
         }
+
         assertBlocksReadBack(9);
-        SignedConfiguration shrunk = chain.signMemberChange(0, MemberSet.of(0, 1, 2, 3, 4));
-        assertThat(FragmentAssignment.compute(chain.getState().getConfigurations())
-                        .computeSuccessor(shrunk.configuration())
-                        .findShortage(shrunk.configuration().getVoters(), true))
-                .contains("only [5, 6, 7, 8, 9] hold distinct fragments", "expected 6");
+    }
+
+    @Test
+    void anyTwoOfFourMembersRebuildWhatSixteenCoded() throws Exception {
+        growTo(16);
+        shard.appendBlocks(20);
+        codedBlocks = List.copyOf(chain.getBlocks());
+        shard.certifyAll();
+        SignedConfiguration change = announceChange(0, MemberSet.ofAll(16).subtract(MemberSet.of(1, 8, 9, 15)));
+        shard.stopNode(9);
+        while (shard.runRound()) {}
+        assertThat(chain.getState().findViolation(change)).contains("only [1, 8, 15] hold their fragments");
+
+        shard.startNode(9, false);
+        activateChange(change);
+        for (int member : shard.getRunningMembers().subtract(MemberSet.of(1, 9))) {
+            shard.stopNode(member);
+        }
+        shard.startNode(1, false);
+        while (shard.runRound()) {}
+        assertBlocksReadBack(9);
+        assertThat(shard.getNode(1).damageReports).isEmpty();
+    }
+
+    @Test
+    void aMemberThatWasDownDuringARemovalAddsItsFragmentsAfterwards() throws Exception {
+        growTo(28);
+        int earlierCount = chain.getBlocks().size();
+        shard.appendBlocks(20);
+        codedBlocks = chain.getBlocks().stream().skip(earlierCount).toList();
+        shard.certifyAll();
+        shard.stopNode(0);
+        activateChange(announceChange(0, MemberSet.ofAll(28).subtract(MemberSet.ofAll(16))));
+        for (int member = 16; member < 28; member++) {
+            shard.stopNode(member);
+        }
+        shard.startNode(0, false);
+        while (shard.runRound()) {}
+
+        // Five members hold two fragments each, and the code of 28 members needs ten.
+        for (int member = 5; member < 16; member++) {
+            shard.stopNode(member);
+        }
+        assertBlocksReadBack(4);
+    }
+
+    private void growTo(int memberCount) throws Exception {
+        for (int count = 4; count < memberCount; count = chain.getVoters().size()) {
+            int addedCount = Math.min(memberCount - count, Math.max(1, count / 4));
+            SignedConfiguration change = announceChange(addedCount, MemberSet.EMPTY);
+            for (int member = count; member < count + addedCount; member++) {
+                shard.startNode(member, false);
+            }
+            activateChange(change);
+        }
     }
 
     private SignedConfiguration announceChange(int addedCount, MemberSet removed) {
@@ -108,6 +158,7 @@ class ChangingHoldersTest {
 
     private void activateChange(SignedConfiguration change) throws Exception {
         while (shard.runRound()) {}
+        assertThat(chain.getState().findViolation(change)).isNull();
         chain.appendRecords(List.of(change));
         shard.appendWindows(1);
         while (shard.runRound()) {}

@@ -71,7 +71,7 @@ class CustodyCatalogTest {
                         number,
                         Hash.ZERO,
                         Hash.ZERO))
-                .map(range -> new Custody(range, 0, new CodeParameters(45, 17), 1, Hash.ZERO))
+                .map(range -> new Custody(range, 0, new CodeParameters(17), 1, Hash.ZERO))
                 .toList();
     }
 }

@@ -29,7 +29,7 @@ class FrozenCodeTest {
     @Test
     void aFrozenLogCodesToTheFrozenRoots() throws Exception {
         ConfigurationChain chain = GenesisFile.read(VECTORS.resolve("genesis.json"));
-        RangeWriter.Target target = new RangeWriter.Target(0, chain.getEpoch(), new CodeParameters(45, 17), 30);
+        RangeWriter.Target target = new RangeWriter.Target(0, chain.getEpoch(), new CodeParameters(17), List.of(30));
         List<CertifiedRange> runs = new ArrayList<>();
         List<BlockHeader> uncertified = new ArrayList<>();
         try (RangeWriter writer = new RangeWriter(
@@ -54,7 +54,7 @@ class FrozenCodeTest {
             assertThat(custody.range().keyRoot())
                     .hasToString("235566af970e6c40b75047b8933ec7b37b3ff2c1152f7ca0daa68e63e63d6c6c");
             assertThat(custody.fragmentRoot())
-                    .hasToString("23dd404c121073bf8f2dec7fd8860315f6f5d34e7754e827829758b68d8c20a0");
+                    .hasToString("246372ec245820c128913e3ffe0504d43318ef5cae390a608c5055eb6847a36d");
         }
     }
 }

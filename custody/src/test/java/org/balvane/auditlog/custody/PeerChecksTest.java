@@ -70,7 +70,7 @@ class PeerChecksTest {
         }
         TestNode borrower = shard.startNode(2, false);
         while (borrower.runStep()) {}
-        borrower.store.setPosition(3);
+        borrower.store.getFragments().setSweptCount(0);
         assertThat(runChallenges().contains(2)).isTrue();
     }
 

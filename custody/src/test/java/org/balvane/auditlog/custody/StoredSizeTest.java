@@ -11,7 +11,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.history.FragmentAssignment;
+import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.index.Postings;
 import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.ledger.TestChain;
@@ -51,14 +51,9 @@ class StoredSizeTest {
             shard.segmentBytes = LogStore.DEFAULT_SEGMENT_BYTES;
             TestNode node = shard.startNode(0, false);
             node.storeBlocks();
-            node.store.setPosition(0);
 
             node.coder.codeOwnCopy(
-                    new RangeWriter.Target(
-                            0,
-                            0,
-                            FragmentAssignment.compute(shard.cluster.chain).getCode(),
-                            0),
+                    new RangeWriter.Target(0, 0, CodeParameters.of(shard.cluster.chain.getNewest()), List.of(0)),
                     1,
                     chain.getHeight(),
                     chain.getState());

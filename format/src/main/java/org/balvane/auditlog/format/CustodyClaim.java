@@ -1,7 +1,7 @@
 package org.balvane.auditlog.format;
 
 /**
- * A member's statement, while a change of the voters is pending, that it has its fragment of each of the first {@code rangeCount} ranges.
+ * A member's statement, while a change of the voters is pending, that it has its fragments of each of the first {@code rangeCount} ranges.
  *
  * @param epoch the pending epoch, whose signing key of {@code member} signs
  */

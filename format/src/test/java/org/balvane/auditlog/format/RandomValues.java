@@ -50,7 +50,7 @@ public final class RandomValues {
                                 create(CodeParameters.class),
                                 random.nextInt(1, 1 << 30),
                                 create(Hash.class))),
-                Map.entry(CodeParameters.class, () -> new CodeParameters(45, random.nextInt(1, 45))),
+                Map.entry(CodeParameters.class, () -> new CodeParameters(random.nextInt(1, 45))),
                 Map.entry(
                         CertificateHolder.class,
                         () -> CertificateHolder.ofNode(random.nextInt(100), random.nextInt(12))),

@@ -63,7 +63,7 @@ public record CertifiedRanges(RangeSeries coded, MemberSet holders, Prefix expir
                     + "; expected range " + coded.getCount() + " from height " + (coded.lastHeight() + 1)
                     + " and index " + coded.endIndex() + " in epoch " + configuration.epoch();
         }
-        CodeParameters code = FragmentAssignment.compute(chain).getCode();
+        CodeParameters code = CodeParameters.of(configuration);
         if (!custody.code().equals(code)) {
             return range + " has " + custody.code() + "; expected " + code;
         }
@@ -109,15 +109,29 @@ public record CertifiedRanges(RangeSeries coded, MemberSet holders, Prefix expir
     /** Returns why the voters of {@code next}, which follows {@code chain}, hold too little of the coded history, or null. */
     @Nullable
     String findChangeViolation(ConfigurationChain chain, Configuration next, boolean needsMargin) {
-        return coded.getCount() == 0
+        if (coded.getCount() == 0) {
+            return null;
+        }
+        int requiredCount = next.getFaultLimit()
+                + (needsMargin ? CodeParameters.getMargin(next) : 0)
+                + FragmentAssignment.listCodes(chain).stream()
+                        .mapToInt(code -> code.countSufficientVoters(next))
+                        .max()
+                        .orElse(0);
+        MemberSet nextHolders = holders.intersect(next.getVoters());
+        return nextHolders.size() >= requiredCount
                 ? null
-                : FragmentAssignment.compute(chain).computeSuccessor(next).findShortage(holders, needsMargin);
+                : "of the voters of epoch " + next.epoch() + ", only " + nextHolders
+                        + " hold their fragments of the coded history; expected " + requiredCount;
     }
 
-    CertifiedRanges withCertificate(CustodyCertificate certificate) {
+    /** While a change is pending, the signers may lack the fragments of its epoch, so they must claim anew. */
+    CertifiedRanges withCertificate(CustodyCertificate certificate, boolean isChangePending) {
         Custody custody = certificate.custody();
         return new CertifiedRanges(
-                coded.append(custody.range(), custody), certificate.signatures().signers(), expired);
+                coded.append(custody.range(), custody),
+                isChangePending ? MemberSet.EMPTY : certificate.signatures().signers(),
+                expired);
     }
 
     CertifiedRanges withCertificate(ExpiryCertificate certificate) {

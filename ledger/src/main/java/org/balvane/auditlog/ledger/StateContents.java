@@ -304,7 +304,7 @@ record StateContents(
                         reported,
                         pending);
             case LedgerUpgrade upgrade -> withVersion(upgrade.version());
-            case CustodyCertificate certificate -> withRanges(ranges.withCertificate(certificate));
+            case CustodyCertificate certificate -> withRanges(ranges.withCertificate(certificate, pending != null));
             case ExpiryCertificate certificate -> withRanges(ranges.withCertificate(certificate));
             case CustodyClaim claim ->
                 withRanges(ranges.withHolders(ranges.holders().with(claim.member())));

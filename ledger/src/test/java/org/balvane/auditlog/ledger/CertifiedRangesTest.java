@@ -96,7 +96,7 @@ class CertifiedRangesTest {
         int[] voters = change.configuration().getVoters().toArray();
 
         for (int position = 1; position <= holderCount; position++) {
-            assertThat(findViolation(change)).contains("distinct fragments", "expected " + holderCount);
+            assertThat(findViolation(change)).contains("hold their fragments", "expected " + holderCount);
             certificates.appendClaims(voters[voters.length - position]);
         }
 
@@ -116,10 +116,20 @@ class CertifiedRangesTest {
     @Test
     void aWeakerCodeOrAnEarlierEpochIsRejected() {
         Custody custody = createDueCustody(7, POLICY);
-        Custody weaker = new Custody(custody.range(), custody.epoch(), new CodeParameters(7, 4), 1, Hash.ZERO);
+        Custody weaker = new Custody(custody.range(), custody.epoch(), new CodeParameters(4), 1, Hash.ZERO);
         assertThat(findViolation(certificates.signCustody(weaker, 7))).contains("dataCount=4");
         chain.appendRecords(List.of(chain.signSettings(POLICY)));
         assertThat(findViolation(certificates.signCustody(custody, 7))).contains("in epoch 2");
+    }
+
+    @Test
+    void theSignersOfARangeMustClaimAgainWhileAChangeIsPending() {
+        Custody custody = createDueCustody(7, POLICY);
+        chain.appendRecords(List.of(new PendingConfiguration(chain.signMemberChange(0, MemberSet.of(0, 1, 2)))));
+
+        chain.appendRecords(List.of(certificates.signCustody(custody, 7)));
+
+        assertThat(chain.getState().getRanges().holders()).isEmpty();
     }
 
     @Test

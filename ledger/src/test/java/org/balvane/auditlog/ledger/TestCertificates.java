@@ -8,8 +8,8 @@ import org.balvane.auditlog.format.CustodyClaim;
 import org.balvane.auditlog.format.ExpiryCertificate;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
-import org.balvane.auditlog.format.history.FragmentAssignment;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
 
@@ -32,7 +32,7 @@ public record TestCertificates(TestCluster cluster, TestChain chain) {
         return new Custody(
                 range,
                 configuration.epoch(),
-                FragmentAssignment.compute(chain.getState().getConfigurations()).getCode(),
+                CodeParameters.of(chain.getState().getConfigurations().getNewest()),
                 1,
                 Hash.ZERO);
     }

@@ -8,24 +8,26 @@ import java.util.Map;
 /** The custody certificates of one shard, which must describe consecutive runs of its blocks, and the expiries of those. */
 final class RangeChain {
     /** The code parameters, content length and fragment root. */
-    private static final int CODING_LENGTH = 6 + Hashes.LENGTH;
+    private static final int CODING_LENGTH = 5 + Hashes.LENGTH;
 
     private final List<byte[]> descriptors = new ArrayList<>();
     private int expiredCount;
     private long lastHeight;
-    private long endIndex;
 
     /** Verifies the certificate at {@code input}, in the block after {@code headers}. */
     void applyCertificate(Input input, Epoch epoch, byte[] origin, List<Header> headers) {
         int start = input.getPosition();
+        long number = input.readU64();
+        long firstHeight = input.readU64();
         ProofException.requireTrue(
-                input.readU64() == descriptors.size() && input.readU64() == lastHeight + 1,
+                number == descriptors.size() && (number == 0 ? firstHeight > 0 : firstHeight == lastHeight + 1),
                 "a range does not follow the previous one");
         long height = input.readU64();
-        ProofException.requireTrue(height > lastHeight && height <= headers.size(), "a range has a wrong last height");
+        ProofException.requireTrue(
+                height >= firstHeight && height <= headers.size(), "a range has a wrong last height");
         Header last = headers.get((int) height - 1);
         ProofException.requireTrue(
-                input.readU64() == endIndex
+                input.readU64() == (firstHeight == 1 ? 0 : headers.get((int) firstHeight - 2).treeSize)
                         && input.readU64() == last.treeSize
                         && input.readU64() == last.timeMillis
                         && Arrays.equals(input.readHash(), Hashes.computeHash(last.message)),
@@ -41,7 +43,6 @@ final class RangeChain {
                 2 * signatures.size() >= epoch.getMemberCount() + Epoch.computeQuorum(epoch.getMemberCount()),
                 "a custody certificate has too few holders");
         lastHeight = height;
-        endIndex = last.treeSize;
     }
 
     /** Verifies the expiry certificate at {@code input}, apart from the policy. */

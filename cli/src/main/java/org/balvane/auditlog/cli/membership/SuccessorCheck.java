@@ -4,7 +4,6 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.history.FragmentAssignment;
 
 /** A signature cannot be withdrawn, so a successor that no shard could ever activate is refused before anybody signs. */
 final class SuccessorCheck {
@@ -16,14 +15,6 @@ final class SuccessorCheck {
             throw new FormatException(violation);
         }
         chain.checkCapacity(successor);
-        if (!successor.getVoters().equals(chain.getNewest().getVoters())) {
-            String shortage = FragmentAssignment.compute(chain)
-                    .computeSuccessor(successor)
-                    .findShortage(successor.getVoters(), true);
-            if (shortage != null) {
-                throw new FormatException("the coded history would lose its margin: at best, " + shortage);
-            }
-        }
         Replacements.checkSuccessor(chain.getNewest(), successor).checkNewAuthorities(chain, successor);
         new VoterChange(chain.getNewest(), successor).checkAddresses();
         Descriptors.checkDeployable(successor);

@@ -10,13 +10,13 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
 
 /**
- * The statement that the signer has synced and read back its fragment of {@code range}, and lacks none of an earlier range.
+ * The statement that the signer has synced and read back its fragments of {@code range}, and lacks none of an earlier range.
  *
  * @param fragmentRoot the root of a tree whose leaves are the fragments' roots, each of a tree over that fragment's cells
  */
 public record Custody(RangeDescriptor range, int epoch, CodeParameters code, int contentLength, Hash fragmentRoot)
         implements Encodable {
-    public static final int LENGTH = RangeDescriptor.LENGTH + 2 * Integer.BYTES + 2 + Hash.LENGTH;
+    public static final int LENGTH = RangeDescriptor.LENGTH + 2 * Integer.BYTES + 1 + Hash.LENGTH;
 
     public Custody {
         FormatException.checkRange("content length", contentLength, 1, 1 << 30);
@@ -29,20 +29,6 @@ public record Custody(RangeDescriptor range, int epoch, CodeParameters code, int
                 CodeParameters.readFrom(decoder),
                 decoder.readU32(),
                 decoder.readHash());
-    }
-
-    /**
-     * Returns the fragment of the member at {@code position} of a {@link FragmentAssignment}. It rotates, so that no member has only
-     * parity. Beyond the spare fragments it repeats another member's.
-     */
-    public static int getFragmentIndex(CodeParameters code, long rangeNumber, int position) {
-        return position < code.memberCount()
-                ? (int) ((position + rangeNumber) % code.memberCount())
-                : position % code.getFragmentCount();
-    }
-
-    public int getFragmentIndex(int position) {
-        return getFragmentIndex(code, range.number(), position);
     }
 
     public int getStripeCount() {

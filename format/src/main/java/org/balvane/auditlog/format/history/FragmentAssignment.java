@@ -1,74 +1,91 @@
 package org.balvane.auditlog.format.history;
 
-import java.util.BitSet;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.MemberSet;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Which fragments the voters of one epoch hold. Member numbers only grow, so each voter has a <em>position</em>: the lowest that was free
- * when it joined. A newcomer thus takes over the fragments of a member that has left, or else spare ones.
+ * Which fragments the voters of one epoch hold of each range with one code. A voter keeps its fragments through a change as far as the
+ * {@linkplain CodeParameters#countCopies limit on copies} allows, and then takes those with the fewest holders.
  *
- * @param codes those of the earlier epochs that had a policy
+ * @param fragmentsByMember in the order in which the member took them
  */
-public record FragmentAssignment(
-        Configuration configuration, Map<Integer, Integer> positionsByMember, Set<CodeParameters> codes) {
+public record FragmentAssignment(CodeParameters code, Map<Integer, List<Integer>> fragmentsByMember) {
     /** Returns the assignment of the newest epoch of {@code chain}. */
-    public static FragmentAssignment compute(ConfigurationChain chain) {
-        FragmentAssignment assignment = create(chain.getConfiguration(0), Map.of(), Set.of());
-        for (int epoch = 1; epoch <= chain.getEpoch(); epoch++) {
+    public static FragmentAssignment compute(ConfigurationChain chain, CodeParameters code) {
+        FragmentAssignment assignment = createEmpty(code);
+        for (int epoch = 0; epoch <= chain.getEpoch(); epoch++) {
             assignment = assignment.computeSuccessor(chain.getConfiguration(epoch));
         }
         return assignment;
     }
 
+    /** Returns the assignment before genesis. */
+    public static FragmentAssignment createEmpty(CodeParameters code) {
+        return new FragmentAssignment(code, Map.of());
+    }
+
+    /** Returns the codes of the epochs of {@code chain} that have a policy. */
+    public static Set<CodeParameters> listCodes(ConfigurationChain chain) {
+        return IntStream.rangeClosed(0, chain.getEpoch())
+                .mapToObj(chain::getConfiguration)
+                .filter(configuration -> HistoryPolicy.find(configuration) != null)
+                .map(CodeParameters::of)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** Returns none for a member that is no voter. */
+    public List<Integer> getFragments(int member) {
+        return fragmentsByMember.getOrDefault(member, List.of());
+    }
+
     public FragmentAssignment computeSuccessor(Configuration next) {
-        Set<CodeParameters> usedCodes = new LinkedHashSet<>(codes);
-        if (HistoryPolicy.find(configuration) != null) {
-            usedCodes.add(getCode());
+        MemberSet voters = next.getVoters();
+        if (voters.size() == fragmentsByMember.size()
+                && fragmentsByMember.keySet().stream().allMatch(voters::contains)) {
+            return this;
         }
-        return create(next, positionsByMember, usedCodes);
-    }
-
-    /** Returns the code of the ranges that are certified in this epoch. */
-    public CodeParameters getCode() {
-        // Of any quorum, q - f members are honest. The smallest clusters share one code, so that they can shrink.
-        return new CodeParameters(
-                Collections.max(positionsByMember.values()) + 1,
-                configuration.getFaultLimit() == 1 ? 2 : configuration.getQuorum() - configuration.getFaultLimit());
-    }
-
-    /** Returns why {@code holders} could not rebuild every range of an earlier epoch beside {@code f} liars and the margin, or null. */
-    public @Nullable String findShortage(MemberSet holders, boolean needsMargin) {
-        int margin = needsMargin ? CodeParameters.getRequiredHolderCount(configuration) - configuration.getQuorum() : 0;
-        for (CodeParameters code : codes) {
-            MemberSet distinct = holders.intersect(configuration.getVoters())
-                    .filter(member -> positionsByMember.getOrDefault(member, 0) < code.getFragmentCount());
-            int requiredCount = code.dataCount() + configuration.getFaultLimit() + margin;
-            if (distinct.size() < requiredCount) {
-                return "of the voters of epoch " + configuration.epoch() + ", only " + distinct
-                        + " hold distinct fragments of the history that was coded for " + code.memberCount()
-                        + " members; expected " + requiredCount;
+        int fragmentsPerVoter = code.countFragmentsPerVoter(next);
+        int maxCopyCount = code.countCopies(next);
+        int[] copyCounts = new int[code.getFragmentCount()];
+        Map<Integer, List<Integer>> assigned = new HashMap<>();
+        for (int member : voters) {
+            List<Integer> kept = new ArrayList<>();
+            for (int fragment : getFragments(member)) {
+                if (kept.size() < fragmentsPerVoter && copyCounts[fragment] < maxCopyCount) {
+                    kept.add(fragment);
+                    copyCounts[fragment]++;
+                }
             }
+            assigned.put(member, kept);
         }
-        return null;
+        for (int member : voters) {
+            List<Integer> fragments = Objects.requireNonNull(assigned.get(member));
+            // No fragment repeats here: if a voter holds several, there are enough for all without copies.
+            while (fragments.size() < fragmentsPerVoter) {
+                int fragment = findRarestFragment(copyCounts);
+                fragments.add(fragment);
+                copyCounts[fragment]++;
+            }
+            assigned.put(member, List.copyOf(fragments));
+        }
+        return new FragmentAssignment(code, Map.copyOf(assigned));
     }
 
-    private static FragmentAssignment create(
-            Configuration configuration, Map<Integer, Integer> previousPositions, Set<CodeParameters> codes) {
-        Map<Integer, Integer> positions = new HashMap<>(previousPositions);
-        positions.keySet().removeIf(member -> !configuration.isVoter(member));
-        BitSet taken = new BitSet();
-        positions.values().forEach(taken::set);
-        for (int member : configuration.getVoters()) {
-            taken.set(positions.computeIfAbsent(member, _ -> taken.nextClearBit(0)));
+    private static int findRarestFragment(int[] copyCounts) {
+        int rarest = 0;
+        for (int fragment = 1; fragment < copyCounts.length; fragment++) {
+            rarest = copyCounts[fragment] < copyCounts[rarest] ? fragment : rarest;
         }
-        return new FragmentAssignment(configuration, Map.copyOf(positions), codes);
+        return rarest;
     }
 }

@@ -27,8 +27,12 @@ public record RangeSeries(long lastHeight, long endIndex, MerkleFrontier stateme
         return statements.size();
     }
 
+    /** The first range may start anywhere, since members may have expired the log before it. */
     public boolean isContinuedBy(RangeDescriptor range) {
-        return range.number() == getCount() && range.firstHeight() == lastHeight + 1 && range.firstIndex() == endIndex;
+        return range.number() == getCount()
+                && (getCount() == 0
+                        ? range.firstHeight() > 0
+                        : range.firstHeight() == lastHeight + 1 && range.firstIndex() == endIndex);
     }
 
     /** Appends {@code range}, which continues this series, with its certified {@code statement}. */
