@@ -9,7 +9,11 @@ import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** The paths below a data directory's {@code coded}; docs/storage.md describes them. */
+/**
+ * The paths below a data directory's {@code coded}. A {@code .range} file holds the fragment and, uncoded, the key index, the
+ * signed headers, some checkpoints and the tree above 256 leaves. {@code pending} is the range file that the node has signed for,
+ * until its certificate is checkpointed. {@code catalog} has each certificate's statement, and {@code incomplete} is being written.
+ */
 record CodedLayout(Path directory) {
     /** Bounds the size of a directory. */
     private static final int BUCKET_RANGE_COUNT = 4096;
