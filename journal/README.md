@@ -152,3 +152,9 @@ Each entry describes the code as it was when the entry was written. The design d
 - [The fault runner](fault-runner.md)
 - [The load generator](load-generator.md)
 - [The independent promise check](promise-check.md)
+
+## Documentation
+
+- [A manual of half the length](shorter-manual.md)
+- [Measurements that left the manual](measurements-moved-from-the-manual.md)
+- [Policies and reasons that left the manual](policies-moved-from-the-manual.md)

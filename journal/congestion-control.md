@@ -60,7 +60,7 @@ Most of the gain came from outside the control law. "Together" marks a change th
 
 ## Open
 
-- Light members still exceed 1 s in some cases; [docs/simulator.md](../docs/simulator.md#results) lists them, and the last section has what was tried.
+- Light members still exceed 1 s in some cases; [docs/simulator.md](measurements-moved-from-the-manual.md#the-saturation-sweep) lists them, and the last section has what was tried.
 - At 25 Mbit/s with 25 members, one of three seeds had a needless handover.
 - `TermAnnouncement` is not paced, and floods a narrow link in a shard of 100. Relaying the proofs of ended terms in the paced queue was tried, with 45 members on 25 Mbit/s at half of the capacity and a leader's crash.
   In three seeds the p99 was 4.8 s, 5.1 s and infinite, against 5.3 to 5.8 s, and the links dropped 2,500 to 3,300 packets against 1,800 to 3,100. Neither had a second election. It was not merged, and not run with 100 members.

@@ -106,7 +106,7 @@ In `throttling-leader --wan`, with 7 members at 3,000 entries/s, the lying leade
 
 In the `stalling-*` schedules, the next 14 candidates each stall their term. **Release 0.2.0 missed P8 in two of the five**, with `--wan` and one run each: members waited 13.0 s in `after-second-block`
 and 15.6 s in `after-escalated-bundles`, and 7.1 to 9.6 s in the others ([journal](stalling-liars.md#the-result-in-release-020)). Every append was saved.
-Today's [timeouts](../docs/protocol.md#timers) have been measured against these liars only [in the simulator](../docs/simulator.md#scenarios).
+Today's [timeouts](../docs/pacing.md#timers) have been measured against these liars only [in the simulator](measurements-moved-from-the-manual.md#simulator-scenarios).
 
 ## Merging the two runners
 
@@ -133,5 +133,5 @@ lines. Checking 202,146 appends and four logs took 8.9 s instead of 6.8 s (one r
 **Wrong on the way.** The checker compares the operations of one report with no clock error, which is wrong for the merged histories of several machines.
 And a node seals no segment without entries, so an unused shard at first violated P4.
 
-The two P8 misses in [testing.md](../docs/testing.md#results) (e00024ee) do not come from the stricter rule. In `slow-bare-quorum` the wait was 12.1 s from the end
+The two P8 misses in [testing.md](measurements-moved-from-the-manual.md#fault-schedules) (e00024ee) do not come from the stricter rule. In `slow-bare-quorum` the wait was 12.1 s from the end
 of all faults, where the old rule began. With 45 members, the step `await-append 30s` failed by itself.

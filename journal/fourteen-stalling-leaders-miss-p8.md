@@ -3,9 +3,9 @@
 - **Found by:** Earlier simulator runs, and an independent tester (a model) on 45 processes.
 - **Symptom:** 14 stalling leaders in a row took over 10 s in the simulator if one disk was 30 ms slower, or all syncs took up to 30 ms. On 45 processes they took 14 to 19 s.
 - **Cause:** A faulty leader got one slack for its election and another for the first inclusion. A checkpoint of its term-start block restarted the progress timer. And the slowest of 31 honest timers decides, so one slow disk lengthened every term.
-- **Fix:** Strict timeouts, from the third failed term to the `f + 1`th ([protocol.md](../docs/protocol.md#timers)). The first successor of a failed leader has the same timeouts as before, and shards of under 7 members never get strict ones.
+- **Fix:** Strict timeouts, from the third failed term to the `f + 1`th ([protocol.md](../docs/pacing.md#timers)). The first successor of a failed leader has the same timeouts as before, and shards of under 7 members never get strict ones.
 - **Tests:** `LyingLeaderScenarioTest.fourteenStallingLeadersAreDeposedWithin10Seconds…`. With syncs of up to 100 ms it passes through the lottery, and is an expected failure if all 14 lead. `LotteryScenarioTest`, `EcvrfTest`.
-- **Second fix:** A [lottery](../docs/protocol.md#candidates) selects the candidates after a failed term.
+- **Second fix:** A [lottery](../docs/pacing.md#candidates) selects the candidates after a failed term.
 
 ## The lottery
 

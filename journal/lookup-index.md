@@ -1,6 +1,6 @@
 # A lookup reads what it returns
 
-A complete lookup scanned every shard: 8 s for 5 million small entries, and days for six years. [docs/lookup-index.md](../docs/lookup-index.md) describes the result.
+A complete lookup scanned every shard: 8 s for 5 million small entries, and days for six years. [docs/lookup-index.md](../docs/lookup.md#the-index) describes the result.
 Two problems were separate: proving that an index omits nothing, and knowing that an entry under another key is no match.
 
 ## Proving the index

@@ -201,8 +201,8 @@ That load was above their capacity at times (5% and 1% were refused), so the las
 ## One machine
 
 An otherwise idle AMD EPYC virtual machine with 32 cores and 128 GiB, and default settings. Its disk takes 2.4 GB/s for about 14 GB and then
-520 MB/s, which is less than 45 copies of 12,500 entries/s. See also the [gateway](../docs/gateway.md#performance) and
-[offline verification](../docs/audit.md#speed-and-memory).
+520 MB/s, which is less than 45 copies of 12,500 entries/s. See also the [gateway](measurements-moved-from-the-manual.md#the-gateway) and
+[offline verification](measurements-moved-from-the-manual.md#audits).
 
 ### Processor time per entry
 

@@ -149,7 +149,7 @@ every block.
 
 ## The result in release 0.2.0
 
-A congestion controller has since replaced the rate limit ([docs/protocol.md](../docs/protocol.md#congestion)).
+A congestion controller has since replaced the rate limit ([docs/protocol.md](../docs/pacing.md#congestion)).
 
 One shard carries 39,000 to 45,000/s on this network, once the leader's rate limit has risen from 28 MB/s, which takes about 20 s of such load. **A sudden load above
 about 26,000/s queues until then**: at 35,000/s, 11% of the first measured 10 s timed out after 6 s, all of the busiest member.

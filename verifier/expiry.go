@@ -13,7 +13,7 @@ type expiry struct {
 	isRetired bool
 }
 
-// verifyExpiry verifies the record that docs/storage.md specifies under "Retention".
+// verifyExpiry verifies the record that docs/formats.md specifies under "Expiry records".
 func verifyExpiry(genesis configurationChain, path string) expiry {
 	file := readVersionedJSON(path)
 	chain := genesis.addSuccessorsFromJSON(file)

@@ -1,4 +1,4 @@
-"""Disclosures, which link a receipt to the original bytes of a sealed entry. docs/privacy.md gives the layout."""
+"""Disclosures, which link a receipt to the original bytes of a sealed entry. docs/formats.md gives the layout."""
 
 import hmac
 from dataclasses import dataclass, field

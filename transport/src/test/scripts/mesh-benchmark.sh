@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs MeshBenchmark on a built checkout; see docs/transport.md.
+# Runs MeshBenchmark on a built checkout: bin/testkit network --members 5 -- transport/src/test/scripts/mesh-benchmark.sh udp 4
 # Usage: mesh-benchmark.sh tcp|udp [PEER_NAMESPACE_NUMBER]
 # With a number, run it under `bin/testkit network`; without one, it uses loopback.
 set -euo pipefail

@@ -41,7 +41,7 @@ import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.storage.SegmentStart;
 import org.jspecify.annotations.Nullable;
 
-/** The files of one shard in an archive. docs/storage.md describes them. */
+/** The files of one shard in an archive. docs/archives.md describes them. */
 public final class ArchiveListing {
     private static final Pattern MARKER_KEY =
             Pattern.compile("(.*\\.[0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})\\.verified");

@@ -38,7 +38,7 @@ import org.balvane.auditlog.ledger.Validation;
 import org.balvane.auditlog.storage.LogStore;
 
 /**
- * Writes the data directory, genesis.json and receipts that docs/audit.md measures: one shard of 45 members at peak
+ * Writes the data directory, genesis.json and receipts for timing an audit: one shard of 45 members at peak
  * load, with 315 random entries of 1 KiB from 45 producers per block, and every member's report each 80 blocks.
  *
  * <p>Arguments: the output directory and the block count.

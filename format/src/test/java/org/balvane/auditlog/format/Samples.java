@@ -3,7 +3,7 @@ package org.balvane.auditlog.format;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Third-party test data, which is kept outside the repository. See docs/promises.md. */
+/** Third-party test data, which is kept outside the repository. See docs/testing.md. */
 public final class Samples {
     private Samples() {}
 

@@ -12,7 +12,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 
-/** Times a store at the block size of peak load. docs/storage.md has the command; the argument is an empty directory. */
+/** Times a store at the block size of peak load. The argument is an empty directory. */
 final class StoreBenchmark {
     private static final int BLOCK_COUNT = 1500;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

@@ -13,7 +13,7 @@ import org.balvane.auditlog.format.index.SealHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The data of a sealed entry; docs/privacy.md gives the layout. Each entry has its own key, derived from the session
+ * The data of a sealed entry; docs/formats.md gives the layout. Each entry has its own key, derived from the session
  * key, so revealing it opens nothing else. AES-GCM alone would let a producer craft a ciphertext that two keys open to
  * different contents, so the header commits to the key.
  *

@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.TaggedCodec;
 
 /**
  * A message between two nodes of one shard. The transport authenticates its sender. A released encoding never changes: a changed message takes a
- * new tag, and is sent only once the log has activated its ledger version (docs/upgrades.md).
+ * new tag, and is sent only once the log has activated its ledger version (docs/architecture.md).
  */
 public sealed interface Message extends Encodable
         permits DisseminationMessage,

@@ -8,7 +8,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 
 /**
- * The cleartext start of a sealed entry, up to its salt; docs/privacy.md gives the layout.
+ * The cleartext start of a sealed entry, up to its salt; docs/formats.md gives the layout.
  *
  * @param transferMac empty unless the entry's author has let another one append it
  * @param version that of the original entry, never {@link #VERSION_OF_TRANSFER}

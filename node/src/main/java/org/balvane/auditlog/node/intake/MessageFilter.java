@@ -21,7 +21,7 @@ import org.balvane.auditlog.format.TaggedCodec;
 
 /**
  * Decides from the type, length and sender of a consensus message whether it is buffered and decoded. It observes the
- * replica's requests, each of which admits one reply. docs/transport.md has the table. Not thread-safe.
+ * replica's requests, each of which admits one reply. The package Javadoc has the table. Not thread-safe.
  */
 public final class MessageFilter {
     /** What any peer may send unrequested: an escalated run of bundles, or a configuration. */

@@ -91,7 +91,7 @@ final class Scenario {
         return new Scenario(settings);
     }
 
-    /** Prints a figure for docs/simulator.md. */
+    /** Prints a figure for docs/performance.md. */
     static void printMeasurement(String name, Object value) {
         System.out.println("simulated: " + name + ": " + value);
     }

@@ -26,7 +26,7 @@ import org.balvane.auditlog.transport.tls.Credentials;
  * One node's traffic at peak load, without consensus. Every 25 ms, member 0 exchanges one chunk and three votes with each
  * of 44 peers, and each peer forwards its share of a block. The peers run in a second process on the same machine, and
  * so on the same monotonic clock. Member 0 prints its CPU use and the delays above each peer's smallest delay; a lost
- * message counts as infinite. See docs/transport.md for the command.
+ * message counts as infinite. mesh-benchmark.sh runs it.
  */
 public final class MeshBenchmark implements MeshListener {
     private static final int MEMBER_COUNT = 45;

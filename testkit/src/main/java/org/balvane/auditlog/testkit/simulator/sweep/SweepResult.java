@@ -7,7 +7,7 @@ import java.util.Map;
 import org.balvane.auditlog.testkit.simulator.resources.LinkQueue;
 
 /**
- * The figures of one case, and the criteria that docs/simulator.md defines.
+ * The figures of one case, and the criteria that the package Javadoc defines.
  *
  * @param measured the increase of the counters in the measured period
  * @param latencies of the entries created in that period

@@ -4,7 +4,7 @@ import java.util.List;
 import org.balvane.auditlog.testkit.simulator.Simulation;
 import org.balvane.auditlog.testkit.simulator.resources.LinkQueue;
 
-/** A table with one row per simulated second. docs/simulator.md defines the columns. */
+/** A table with one row per simulated second. The package Javadoc defines the columns. */
 final class SweepTimeline {
     private static final String ROW_FORMAT = "%3s %-8s %8s %6s %8s %11s %11s %6s %5s %5s %6s %6s %8s %8s %5s %4s  %s%n";
     private static final double BYTES_PER_MEGABIT = 1000.0 * LinkQueue.BYTES_PER_MILLISECOND_PER_MEGABIT;
