@@ -24,7 +24,11 @@ final class Rsyslog implements AutoCloseable {
     static Rsyslog startRelp(Path directory, GatewayProcess gateway, Path credentials) throws IOException {
         ExternalPrograms.requireCondition(Files.isExecutable(Path.of("/usr/bin/python3")), "needs /usr/bin/python3");
         return new Rsyslog(
-                directory, gateway, credentials, "omprog.so", Files.readString(Path.of(System.getProperty("auditlog.root"), "deploy/rsyslog/auditlog.conf")));
+                directory,
+                gateway,
+                credentials,
+                "omprog.so",
+                Files.readString(Path.of(System.getProperty("auditlog.root"), "deploy/rsyslog/auditlog.conf")));
     }
 
     /** Uses rsyslog's own RELP action with ids, as earlier releases documented it. */
