@@ -295,6 +295,10 @@ final class MockShard implements AutoCloseable {
             when read.firstIndex() < prunedSize -> List.of(new Response.Refusal(RefusalReason.PRUNED, "pruned"));
             case Request.Read read ->
                 List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
+            case Request.ReadMember(Request.Read read, int dataMember) ->
+                List.of(new Response.Page(
+                        createHead(read.freshness()),
+                        createExcerpt((int) read.firstIndex()).hashOtherMembers(dataMember)));
             case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));
             case Request.ProveInclusion(Freshness freshness, long index) ->
                 List.of(new Response.Inclusion(

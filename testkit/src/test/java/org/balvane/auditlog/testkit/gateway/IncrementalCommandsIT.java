@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentReader;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +127,34 @@ final class IncrementalCommandsIT {
                             .expectExitCode(2)
                             .errors())
                     .contains(cursor.toString());
+        }
+    }
+
+    @Test
+    void exportsCodedRangesAndTheirSuccessorsWithOneCursor() throws Exception {
+        Path path = root.resolve("cluster");
+        Auditlog.runSuccessfully("cluster", "up", "--directory", path, "--full-copy-period=2s", "--range-bytes=20000");
+        try (LocalCluster cluster = LocalCluster.open(path, LaunchHooks.NONE)) {
+            Object[] export = {"export", "--client", getClientFile(cluster, 0), "--cursor", root.resolve("cursor")};
+            List<String> first = appendLines(cluster, 0, "a", 200);
+            assertThat(parseEntries(Auditlog.runSuccessfully(export))).isEqualTo(first);
+            appendLines(cluster, 1, "other", 200);
+            List<String> coded = appendLines(cluster, 0, "b", 200);
+            Path data = cluster.getDirectory().getMember(0).getDataDirectory(0);
+            GatewayProcess.waitUntil("member 0 has deleted its full copies", () -> {
+                try {
+                    BlockHeader start = SegmentReader.readStart(
+                                    SegmentFiles.list(data).getFirst())
+                            .header();
+                    return start != null && start.treeSize() == 600;
+                } catch (NoSuchFileException _) {
+                    return false;
+                }
+            });
+            List<String> recent = appendLines(cluster, 0, "c", 2);
+
+            assertThat(parseEntries(Auditlog.runSuccessfully(export)))
+                    .isEqualTo(Stream.concat(coded.stream(), recent.stream()).toList());
         }
     }
 
