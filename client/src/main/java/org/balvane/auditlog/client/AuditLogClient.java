@@ -547,6 +547,8 @@ public final class AuditLogClient implements AutoCloseable {
     private Response.Head fetchHead(ShardContext shard, CertifiedCheckpoint known)
             throws IOException, VerificationException, InterruptedException {
         long currentSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
+        verified.getConfigurations()
+                .verifyRetained(known.checkpoint(), known.checkpoint().treeSize() - 1);
         Request request = new Request.GetCheckpoint(new Freshness(VerifiedState.getTreeSize(known), true));
         try (QuerySession session = new QuerySession(shard, null)) {
             return session.run(connection -> {

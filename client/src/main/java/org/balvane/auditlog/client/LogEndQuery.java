@@ -1,7 +1,6 @@
 package org.balvane.auditlog.client;
 
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.VerificationException;
@@ -22,7 +21,9 @@ final class LogEndQuery {
                 shard,
                 new AgreementQuery.Question<>(
                         "the end of the log", connection -> fetchCurrentEpoch(shard, connection)));
-        return Objects.requireNonNull(shard.getVerified().getNewestCheckpoint(shard.getShard()));
+        CertifiedCheckpoint newest = shard.getVerified().getNewestCheckpoint(shard.getShard());
+        // A disaster recovery may have become known since the answers.
+        return newest == null ? fetchCheckpoint(shard) : newest;
     }
 
     /** Returns once a node has supplied the configuration of {@code epoch}, or f+1 have confirmed the shard's current one. */

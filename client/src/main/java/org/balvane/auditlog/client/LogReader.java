@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.Request;
@@ -32,11 +33,14 @@ public final class LogReader implements AutoCloseable {
     private boolean confirmFreshness;
     private @Nullable Integer dataMember;
 
-    /** The tree size up to which the reader needs no quorum. */
-    private final long presentedSize;
+    /** The reader needs no quorum up to its tree size. */
+    private @Nullable CertifiedCheckpoint presented;
+
+    /** The epoch of the last disaster recovery that the reader has accounted for, or 0. */
+    private int recoveryEpoch;
 
     private boolean isEndUnconfirmed;
-    private long confirmedSize;
+    private @Nullable CertifiedCheckpoint confirmed;
     private long confirmedBacklog;
     private long confirmedMillis = Futures.getTimeMillis();
 
@@ -56,8 +60,10 @@ public final class LogReader implements AutoCloseable {
         this.follow = options.follow();
         this.nextIndex = options.firstIndex();
         this.confirmFreshness = options.checkpoint() == null;
-        this.presentedSize = VerifiedState.getTreeSize(options.checkpoint());
+        this.presented = options.checkpoint();
         this.isEndUnconfirmed = options.checkpoint() == null;
+        this.recoveryEpoch =
+                presented == null ? shard.getVerified().getConfigurations().findRecoveryEpoch(shard.getShard()) : 0;
     }
 
     /**
@@ -65,19 +71,21 @@ public final class LogReader implements AutoCloseable {
      * follows waits for an entry instead.
      *
      * @throws UnavailableException if no node answers within the timeout; the call may be repeated
+     * @throws LostEntriesException once for each disaster recovery that affects this reader; the next call continues in the restarted log
      * @throws VerificationException if {@link ReadOptions#member} is set and that node's answer is false
      */
     public List<LogEntry> readNext() throws IOException, VerificationException, InterruptedException {
-        if (isEndUnconfirmed) {
-            // The first page must extend the confirmed checkpoint, so nothing is returned on one node's word.
-            confirmEnd();
-            isEndUnconfirmed = false;
-        }
         while (nextIndex < endIndex) {
-            if (follow
-                    && nextIndex >= presentedSize
-                    && Futures.getTimeMillis() - confirmedMillis >= CONFIRMATION_INTERVAL_MILLIS) {
+            if (hasNewRecovery()) {
+                adoptRecovery();
+            }
+            // The first page must extend the confirmed checkpoint, so nothing is returned on one node's word.
+            if (isEndUnconfirmed
+                    || (follow
+                            && nextIndex >= VerifiedState.getTreeSize(presented)
+                            && Futures.getTimeMillis() - confirmedMillis >= CONFIRMATION_INTERVAL_MILLIS)) {
                 confirmEnd();
+                isEndUnconfirmed = false;
             }
             List<LogEntry> entries = session.run(this::readPage, follow ? MAX_ENTRY_WAIT_MILLIS : 0);
             if (!entries.isEmpty()) {
@@ -113,14 +121,45 @@ public final class LogReader implements AutoCloseable {
         session.close();
     }
 
+    private boolean hasNewRecovery() {
+        return shard.getVerified().getConfigurations().findRecoveryEpoch(shard.getShard()) > recoveryEpoch;
+    }
+
+    /** Forgets the checkpoints that the restarted log does not extend. */
+    private void adoptRecovery() throws LostEntriesException {
+        ConfigurationChain chain = shard.getVerified().getConfigurations();
+        recoveryEpoch = chain.findRecoveryEpoch(shard.getShard());
+        long readSize = findRetainedSize(chain, known);
+        long presentedSize = findRetainedSize(chain, presented);
+        prefetch = null;
+        isEndUnconfirmed |= confirmed != null || presentedSize < Long.MAX_VALUE;
+        confirmed = null;
+        known = readSize < Long.MAX_VALUE ? null : known;
+        presented = presentedSize < Long.MAX_VALUE ? null : presented;
+        if (nextIndex > readSize || presentedSize < Long.MAX_VALUE) {
+            nextIndex = Math.min(nextIndex, readSize);
+            throw new LostEntriesException(shard.getShard(), Math.min(readSize, presentedSize));
+        }
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if nothing under {@code certified} is lost. */
+    private long findRetainedSize(ConfigurationChain chain, @Nullable CertifiedCheckpoint certified) {
+        return certified == null || chain.isRetained(certified.checkpoint())
+                ? Long.MAX_VALUE
+                : chain.computeRetainedSize(
+                        shard.getShard(),
+                        certified.checkpoint().epoch(),
+                        certified.checkpoint().treeSize());
+    }
+
     /** Finds a tree size that covers every receipt issued so far. Later pages must come from a node that has reached it. */
     private void confirmEnd() throws IOException, VerificationException, InterruptedException {
-        long previousSize = confirmedSize;
-        confirmedSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
+        long previousSize = VerifiedState.getTreeSize(confirmed);
+        confirmed = LogEndQuery.fetchCheckpoint(shard);
         confirmedMillis = Futures.getTimeMillis();
         confirmFreshness = true;
         prefetch = null;
-        long backlog = confirmedSize - nextIndex;
+        long backlog = confirmed.checkpoint().treeSize() - nextIndex;
         if (nextIndex < previousSize && backlog >= confirmedBacklog) {
             session.preferOtherNode();
         }
@@ -129,12 +168,19 @@ public final class LogReader implements AutoCloseable {
 
     private List<LogEntry> readPage(NodeConnection connection)
             throws IOException, VerificationException, InterruptedException {
+        if (hasNewRecovery()) {
+            return List.of();
+        }
         CertifiedCheckpoint newest = shard.getVerified().getNewestCheckpoint(shard.getShard());
         PageRequest request = prefetch != null && prefetch.connection().equals(connection)
                 ? prefetch
                 : requestPage(connection, known == null ? newest : known, confirmFreshness, nextIndex);
         prefetch = null;
         Response.Page page = session.await(request.page());
+        if (hasNewRecovery()) {
+            // The node sent the configuration before this page, which need not extend the request's checkpoint.
+            return List.of();
+        }
         long treeSize = page.head().getTreeSize();
         long pageEnd = nextIndex + (page.excerpt() == null ? 0 : page.excerpt().getEntryCount());
         if (pageEnd < Math.min(endIndex, treeSize)) {
@@ -142,8 +188,7 @@ public final class LogReader implements AutoCloseable {
         }
         CertifiedCheckpoint head = shard.getVerified().verifyHead(page.head(), shard.getShard(), request.base());
         List<LogEntry> entries = shard.createPageVerifier().verifyEntries(head, nextIndex, page.excerpt(), dataMember);
-        VerifiedState.requireTreeSize(
-                page.head(), entries.isEmpty() ? VerifiedState.getTreeSize(newest) : confirmedSize);
+        VerifiedState.requireTreeSize(page.head(), VerifiedState.getTreeSize(entries.isEmpty() ? newest : confirmed));
         new RetiredKeyCheck(shard, session, connection).confirmPage(head, entries);
         if (!follow) {
             endIndex = known == null ? treeSize : endIndex;

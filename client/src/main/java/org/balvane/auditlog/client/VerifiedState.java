@@ -41,9 +41,11 @@ final class VerifiedState {
         }
     }
 
+    /** Returns none from before a disaster recovery, which may have lost it. Every current checkpoint covers all that the recovery kept. */
     @Nullable
     CertifiedCheckpoint getNewestCheckpoint(int shard) {
-        return newestCheckpoints.get(shard);
+        CertifiedCheckpoint newest = newestCheckpoints.get(shard);
+        return newest == null || newest.checkpoint().epoch() < configurations.findRecoveryEpoch(shard) ? null : newest;
     }
 
     /** Verifies a checkpoint of any age, and returns it with the signatures that were verified. */
@@ -67,11 +69,11 @@ final class VerifiedState {
     CertifiedCheckpoint verifyCurrent(CertifiedCheckpoint certified, int shard)
             throws VerificationException, UnavailableException {
         CertifiedCheckpoint newest = newestCheckpoints.get(shard);
-        if (newest != null
-                && certified.checkpoint().epoch() < newest.checkpoint().epoch()) {
+        int minEpoch =
+                Math.max(newest == null ? 0 : newest.checkpoint().epoch(), configurations.findRecoveryEpoch(shard));
+        if (certified.checkpoint().epoch() < minEpoch) {
             throw new UnavailableException("the node's checkpoint is of epoch "
-                    + certified.checkpoint().epoch() + "; the shard has reached epoch "
-                    + newest.checkpoint().epoch());
+                    + certified.checkpoint().epoch() + "; the shard has reached epoch " + minEpoch);
         }
         return verify(certified, shard);
     }

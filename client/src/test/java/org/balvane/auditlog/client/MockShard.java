@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,9 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -31,9 +34,13 @@ import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -276,6 +283,26 @@ final class MockShard implements AutoCloseable {
         chain = network.createSuccessor(members, List.of());
     }
 
+    /** Starts an epoch that restarts the log from its block at {@code height}. */
+    synchronized void restartFrom(int height) throws VerificationException {
+        BlockHeader point = headers.get(height - 1);
+        headers.subList(height, headers.size()).clear();
+        leaves.subList((int) point.treeSize(), leaves.size()).clear();
+        entries.subList((int) point.treeSize(), entries.size()).clear();
+        tree = new MemoryTree(leaves.stream().map(Leaf::computeHash).toList());
+        Configuration next = network.createSuccessor(chain.getNewest().members(), List.of())
+                .getNewest()
+                .withExtension(ConfigurationExtension.EMPTY.withRecoveryPoints(List.of(new RecoveryPoint(
+                        0,
+                        point.computeId(),
+                        point.treeSize(),
+                        List.of(point.summary().treeRoot())))));
+        Map<Integer, Signature> signatures = new HashMap<>();
+        network.keys.adminKeys.forEach(key -> signatures.put(signatures.size(), key.sign(next.getSignedMessage())));
+        chain = chain.extend(new SignedConfiguration(next, MemberSignatures.of(signatures)));
+        addHeader();
+    }
+
     private ProducerState getProducerState(ProducerId producer) {
         return leaves.reversed().stream()
                 .filter(leaf -> leaf.producer().equals(producer))
@@ -291,6 +318,9 @@ final class MockShard implements AutoCloseable {
                 List.of(new Response.ProducerEnd(getProducerState(producer)));
             case Request.GetSessionStart(ProducerId producer, long nonce) ->
                 List.of(new Response.ProducerEnd(getProducerState(producer).withSessionNonce(nonce)));
+            case Request.Read read
+            when read.freshness().knownTreeSize() > leaves.size() ->
+                List.of(new Response.Refusal(RefusalReason.UNAVAILABLE, "behind"));
             case Request.Read read
             when read.firstIndex() < prunedSize -> List.of(new Response.Refusal(RefusalReason.PRUNED, "pruned"));
             case Request.Read read ->

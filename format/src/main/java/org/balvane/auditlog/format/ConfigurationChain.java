@@ -170,6 +170,22 @@ public final class ConfigurationChain {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
+    /** Returns whether every later restart of its shard keeps the whole tree of {@code checkpoint}. */
+    public boolean isRetained(Checkpoint checkpoint) {
+        return findLaterRecoveryPoints(checkpoint.origin().shard(), checkpoint.epoch())
+                .allMatch(point -> point.covers(checkpoint, checkpoint.treeSize() - 1));
+    }
+
+    /** Returns the newest epoch that restarts {@code shard} after a disaster, or 0. */
+    public int findRecoveryEpoch(int shard) {
+        for (Configuration recovery : recoveries.reversed()) {
+            if (recovery.extension().findRecoveryPoint(shard) != null) {
+                return recovery.epoch();
+            }
+        }
+        return 0;
+    }
+
     private Stream<RecoveryPoint> findLaterRecoveryPoints(int shard, int epoch) {
         return recoveries.stream()
                 .filter(recovery -> recovery.epoch() > epoch)

@@ -21,6 +21,7 @@ import org.balvane.auditlog.cli.client.ExportCursor.Position;
 import org.balvane.auditlog.cli.source.ClusterSource;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.LostEntriesException;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.client.seal.KeyRing;
@@ -179,6 +180,8 @@ public final class ExportCommand implements Callable<Integer> {
                                                     .epoch()));
                         });
                 return shard;
+            } catch (LostEntriesException _) {
+                // The next pass warns, and reads the reused indexes.
             } catch (UnavailableException e) {
                 if (!follow) {
                     throw e;

@@ -150,9 +150,7 @@ final class GatewayFailoverIT {
             runbook.runOnNode(2, "import", archive).expectExitCode(0);
             runbook.restartShard(2);
 
-            // Its client has verified a checkpoint that is lost.
-            standby.kill();
-            standby.start();
+            // The client of the running standby has verified a checkpoint that is lost.
             long index = saveEntry(new AtomicReference<>(primary), "later");
             assertThat(saveEntry(new AtomicReference<>(standby), "later")).isEqualTo(index);
             assertThat(primary.readOwnEntries(KEY)).containsExactly("archived", "later");
