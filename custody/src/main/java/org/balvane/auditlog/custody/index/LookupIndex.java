@@ -43,6 +43,7 @@ public final class LookupIndex implements AutoCloseable {
 
     private final RunMerger shortMerger;
     private final RunMerger longMerger;
+    private final RunScrubber scrubber;
     private final LongSupplier expiredSize;
     private final BackgroundLoops loops = new BackgroundLoops();
 
@@ -64,6 +65,7 @@ public final class LookupIndex implements AutoCloseable {
 
         shortMerger = new RunMerger(store);
         longMerger = new RunMerger(store);
+        scrubber = new RunScrubber(store, nanoClock, history.getTreeSize());
     }
 
     /** Keeps the index up to date until it is closed, which must happen before the log is closed. */
@@ -76,6 +78,7 @@ public final class LookupIndex implements AutoCloseable {
         });
         loops.start("index-merger", () -> {
             if (!runLongStep()) {
+                var _ = scrubNextPages();
                 Thread.sleep(POLL_INTERVAL.multipliedBy(LONG_MERGE_POLL_FACTOR));
             }
         });
@@ -140,6 +143,10 @@ public final class LookupIndex implements AutoCloseable {
 
     boolean runLongStep() throws IOException, InterruptedException {
         return longMerger.mergeNextRun(MAX_SHORT_MERGE_LEVEL + 1, RunId.MAX_LEVEL);
+    }
+
+    boolean scrubNextPages() {
+        return scrubber.scrubNextPages();
     }
 
     private RunFile getRun(RunId id) {

@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.index.PostingQuery;
 import org.balvane.auditlog.format.index.Postings;
 import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.format.index.RunId;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.balvane.auditlog.format.merkle.RangeProof;
 import org.balvane.auditlog.storage.ReadableFile;
 
@@ -89,6 +90,35 @@ record RunFile(Path path, RunId id, Hash headerHash) {
                             header,
                             firstPage,
                             Math.min(header.getPageCount(), firstPage + PostingProof.MAX_PAGE_COUNT)));
+        }
+    }
+
+    /** Checks up to {@code pageCount} pages after those in {@code checked} against the stored tree, and the last against the header. */
+    MerkleFrontier checkPages(MerkleFrontier checked, int pageCount) throws IOException {
+        try (ReadableFile input = ReadableFile.open(path)) {
+            RunHeader header = readHeader(input);
+            if (checked.size() == header.getPageCount()) {
+                if (!checked.computeRoot().equals(header.pageRoot())) {
+                    throw new FormatException("the postings do not match their root");
+                }
+                return checked;
+            }
+            Bytes pageHashes = Postings.hashPages(readPages(input, header, checked.size(), pageCount));
+            Encoder nodes = new Encoder();
+            MerkleFrontier tree = checked;
+            for (int offset = 0; offset < pageHashes.length(); offset += Hash.LENGTH) {
+                Bytes pageHash = pageHashes.slice(offset, Hash.LENGTH);
+                MerkleFrontier.Extension extension = tree.extend(pageHash, 1);
+                nodes.writeRaw(pageHash);
+                extension.completedRoots().forEach(nodes::write);
+                tree = extension.end();
+            }
+            long position = 2 * checked.size() - Long.bitCount(checked.size());
+            if (!input.read(getTreeOffset(header) + position * Hash.LENGTH, nodes.getLength())
+                    .equals(nodes.toBytes())) {
+                throw new FormatException("the pages from " + checked.size() + " on do not match their tree");
+            }
+            return tree;
         }
     }
 

@@ -42,6 +42,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LookupIndexTest {
     private static final int ENTRY_COUNT = 35_000;
@@ -221,6 +223,27 @@ final class LookupIndexTest {
         assertThat(findIndexes(0)).isEmpty();
     }
 
+    /** The offsets are in the first page, a later page and the tree. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.5, 0.99})
+    void theScrubberFindsDamageThatNoLookupHasRead(double relativeOffset) throws Exception {
+        indexAll();
+        Path file = listFiles().getFirst();
+        byte[] intact = Files.readAllBytes(file);
+        // The first pass starts at a random run.
+ scrubAll();
+ scrubAll();
+ assertThat(file).hasBinaryContent(intact);
+ byte[] damaged = intact.clone();
+        damaged[(int) (relativeOffset * intact.length)] ^= 1;
+        Files.write(file, damaged);
+
+        scrubAll();
+        indexAll();
+
+        assertThat(file).hasBinaryContent(intact);
+    }
+
     @Test
     void aDamagedChildDoesNotEnterItsParent() throws Exception {
         storeBlocks(10);
@@ -297,6 +320,11 @@ final class LookupIndexTest {
     private void advanceClock(Duration duration) throws Exception {
         nowNanos += duration.toNanos();
         runSteps();
+    }
+
+    private void scrubAll() {
+        nowNanos += RunScrubber.MIN_PASS_INTERVAL.toNanos();
+        while (index.scrubNextPages()) {}
     }
 
     private void runSteps() throws Exception {
