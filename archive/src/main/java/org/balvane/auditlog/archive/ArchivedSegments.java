@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -100,10 +101,14 @@ public final class ArchivedSegments implements Closeable {
 
     /** Returns the configurations that were active at the start of a segment, from its index. */
     public Successors readConfigurations(SegmentRange range) {
+        return readStart(range).map(Snapshot::configurations).orElse(Successors.EMPTY);
+    }
+
+    /** Returns the unverified state before a segment, from its index, or empty for genesis. */
+    public Optional<Snapshot> readStart(SegmentRange range) {
         return access.query(range.lastHeight(), (_, _) -> {
             try (ReadableFile input = locateIndex(range).openFile()) {
-                Snapshot start = SegmentStart.read(input).snapshot();
-                return start == null ? Successors.EMPTY : start.configurations();
+                return Optional.ofNullable(SegmentStart.read(input).snapshot());
             }
         });
     }

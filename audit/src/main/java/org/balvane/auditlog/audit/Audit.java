@@ -86,14 +86,14 @@ public final class Audit implements Closeable {
             SegmentInventory current = inventory;
             if (options.period() == null) {
                 current = audit.addInventory(genesis, inventory, onProgress);
-                audit.addSegments(genesis, rebuilder.rebuildSegments(current.getDataDirectories()), _ -> {});
+                audit.addSegments(genesis, rebuilder.rebuildSegments(current.listFragmentDirectories()), _ -> {});
             } else {
                 audit.addPeriod(genesis, inventory, options.period(), rebuilder, onProgress);
             }
             for (Map.Entry<SegmentFile, ShardAudit> valid : audit.shardsByFile.entrySet()) {
                 valid.getValue().addPrunedHeight(current.getPrunedHeight(valid.getKey()));
             }
-            audit.addCodedDirectories(current.getDataDirectories());
+            audit.addCodedDirectories(current.listFragmentDirectories());
             audit.addExpiryRecords(current.getExpiryRecords());
             audit.addRetainedHeaders(inventory);
             audit.checkAnchors();
@@ -191,7 +191,7 @@ public final class Audit implements Closeable {
             LongConsumer onProgress)
             throws IOException {
         List<SegmentFile> files = new ArrayList<>(inventory.getFiles());
-        files.addAll(rebuilder.rebuildSegments(inventory.getDataDirectories()));
+        files.addAll(rebuilder.rebuildSegments(inventory.listFragmentDirectories()));
         selection = new PeriodSelection(files, period);
         List<SegmentFile> selected = selection.getFiles();
         onProgress.accept(Math.max(
@@ -205,7 +205,7 @@ public final class Audit implements Closeable {
         for (Path path : directories) {
             CodedDirectory directory = new CodedDirectory(path);
             int shard = directory.exists() ? directory.findShard(chain) : -1;
-            if (shard >= 0) {
+            if (shard >= 0 && shards.containsKey(shard)) {
                 CodedDirectory.Verdict verdict = directory.verifyHeaders(chain, shard);
                 getShard(shard).addCodedHeight(verdict.start(), verdict.height());
                 Optional.ofNullable(verdict.problem()).ifPresent(warnings::add);

@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.balvane.auditlog.custody.CodedDirectory;
 import org.balvane.auditlog.storage.ChangingTreeVisitor;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -23,6 +25,7 @@ public final class SegmentInventory {
     private final List<Path> roots;
     private final List<SegmentFile> files = new ArrayList<>();
     private final List<Path> dataDirectories = new ArrayList<>();
+    private final List<Path> storeDirectories = new ArrayList<>();
     private final Map<Path, Long> prunedHeightsByDirectory = new HashMap<>();
     private final List<Path> expiryRecords = new ArrayList<>();
     private long byteCount;
@@ -31,13 +34,13 @@ public final class SegmentInventory {
         this.roots = roots;
     }
 
-    /** Throws {@link FileSystemException} if one of {@code paths} holds no segment. */
+    /** Throws {@link FileSystemException} if one of {@code paths} holds neither a segment nor a fragment store. */
     public static SegmentInventory scan(List<Path> paths) throws IOException {
         SegmentInventory inventory = new SegmentInventory(paths);
         for (Path path : paths) {
-            int previousCount = inventory.files.size();
+            int previousCount = inventory.files.size() + inventory.storeDirectories.size();
             inventory.addTree(path);
-            if (inventory.files.size() == previousCount) {
+            if (inventory.files.size() + inventory.storeDirectories.size() == previousCount) {
                 throw new FileSystemException(
                         path.toString(), null, "no segment found; expected a data directory or an archive");
             }
@@ -61,8 +64,14 @@ public final class SegmentInventory {
         return byteCount;
     }
 
-    public List<Path> getDataDirectories() {
+    List<Path> getDataDirectories() {
         return dataDirectories;
+    }
+
+    /** Returns the data directories, and the nodes' directories in fragment stores. */
+    public List<Path> listFragmentDirectories() {
+        return Stream.concat(dataDirectories.stream(), storeDirectories.stream())
+                .toList();
     }
 
     /** Returns the greatest height that a prune marker names in the data directory of {@code file}. Markers are not signed. */
@@ -87,6 +96,9 @@ public final class SegmentInventory {
                     return FileVisitResult.SKIP_SUBTREE;
                 }
                 if (!SegmentFiles.isDataDirectory(directory)) {
+                    if (new CodedDirectory(directory).isOfStore()) {
+                        storeDirectories.add(directory);
+                    }
                     return FileVisitResult.CONTINUE;
                 }
                 dataDirectories.add(directory);

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Anchor;
@@ -53,7 +55,9 @@ final class ShardAudit implements Closeable {
     private LedgerState newest;
     private long segmentCount;
     private long prunedHeight;
-    private long codedHeight;
+
+    /** The last height of each run of coded blocks whose signed headers verify, by the height before its first. */
+    private final NavigableMap<Long, Long> codedHeights = new TreeMap<>();
 
     private @Nullable Fork firstFork;
     private @Nullable Claim firstConflict;
@@ -79,12 +83,20 @@ final class ShardAudit implements Closeable {
         prunedHeight = Math.max(prunedHeight, height);
     }
 
-    /** Has the gaps up to {@code height}, whose signed headers verify, reported as coded. */
+    /** Has the gaps from {@code start} to {@code height}, whose signed headers verify, reported as coded. */
     void addCodedHeight(BlockHeader start, long height) {
-        if (start.height() == 0
-                || createRetentionCheck().hasExpired(start.summary().timeMillis())) {
-            codedHeight = Math.max(codedHeight, height);
+        boolean isLogStart = start.height() == 0
+                || createRetentionCheck().hasExpired(start.summary().timeMillis());
+        codedHeights.merge(isLogStart ? 0 : start.height(), height, Math::max);
+    }
+
+    /** Returns the height up to which the blocks after {@code height} are coded, in one directory or several. */
+    private long findCodedEnd(long height) {
+        long endHeight = height;
+        for (Map.Entry<Long, Long> run : codedHeights.entrySet()) {
+            endHeight = run.getKey() <= endHeight ? Math.max(endHeight, run.getValue()) : endHeight;
         }
+        return endHeight;
     }
 
     RetentionCheck createRetentionCheck() {
@@ -294,7 +306,8 @@ final class ShardAudit implements Closeable {
             if (gap.end().height() > expiredHeight
                     && gap.end().height() > getStartHeight()
                     && !hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
-                Finding.Kind kind = gap.end().height() <= codedHeight
+                Finding.Kind kind = gap.end().height()
+                                <= findCodedEnd(Math.max(gap.start().height(), expiredHeight))
                         ? Finding.Kind.CODED
                         : gap.end().height() <= prunedHeight ? Finding.Kind.PRUNED : Finding.Kind.MISSING_SEGMENT;
                 findings.add(new Finding(
@@ -339,8 +352,8 @@ final class ShardAudit implements Closeable {
         List<Member> members = newest.getConfigurations().getNewest().members();
         return new ShardReport(
                 shard,
-                coverage.getFirstIndex(Math.max(
-                        Math.max(Math.max(prunedHeight, codedHeight), getStartHeight()), findExpiredHeight(expiry))),
+                coverage.getFirstIndex(
+                        Math.max(Math.max(prunedHeight, getStartHeight()), findCodedEnd(findExpiredHeight(expiry)))),
                 header.treeSize(),
                 header.summary().treeRoot().toBytes().toBase64(),
                 header.height(),

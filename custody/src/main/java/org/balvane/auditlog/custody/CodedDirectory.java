@@ -5,6 +5,8 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -14,20 +16,38 @@ import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
-/** The range files of a data directory, read from another process and trusted in nothing. */
-public record CodedDirectory(Path dataDirectory) {
+/** The range files of a data directory or of one node's directory in a {@link FragmentStore}, read from another process and trusted in nothing. */
+public record CodedDirectory(Path path) {
+    private static final Pattern STORE_NAME = Pattern.compile("[0-9a-f]{16}-([0-9]{1,4})-[0-9]{1,3}");
+
     /** The signed headers after {@code start} verify up to {@code height}, as do the fragments. {@code problem} says why no later ones do. */
     public record Verdict(
             BlockHeader start, long height, @Nullable String problem) {}
 
-    public boolean exists() {
-        return Files.isDirectory(CodedLayout.of(dataDirectory).directory());
+    /** Returns the prefix of the keys of a shard's range files in a fragment store. It does not end in a slash. */
+    public static String getStorePrefix(Origin origin) {
+        return CodedLayout.getStorePrefix(origin);
     }
 
-    /** Returns the shard of {@code chain} that the vote file names, or -1. */
+    public boolean isOfStore() {
+        return matchStoreName().matches();
+    }
+
+    public boolean exists() {
+        return Files.isDirectory(getLayout().directory());
+    }
+
+    /** Returns the shard of {@code chain} that the vote file or a store's directory names, or -1. */
     public int findShard(ConfigurationChain chain) {
+        Matcher name = matchStoreName();
+        if (name.matches()) {
+            int shard = Integer.parseInt(name.group(1));
+            boolean isOfChain = shard < chain.getNewest().shardCount()
+                    && ("fragments/" + name.group()).startsWith(getStorePrefix(chain.getOrigin(shard)));
+            return isOfChain ? shard : -1;
+        }
         try {
-            Origin origin = DataDirectory.open(dataDirectory).getOrigin();
+            Origin origin = DataDirectory.open(path).getOrigin();
             return chain.findCommittee(origin, 0).origin().shard();
         } catch (IOException | FormatException | VerificationException _) {
             return -1;
@@ -39,11 +59,13 @@ public record CodedDirectory(Path dataDirectory) {
         BlockHeader start = LedgerState.createGenesis(chain, shard).getHeader();
         BlockHeader last = start;
         for (long number = findFirstNumber(); ; number++) {
-            Path path = CodedLayout.of(dataDirectory).getRangeFile(number);
+            Path filePath = getLayout().getRangeFile(number);
             try {
-                RangeFile file = RangeFile.readBack(path, _ -> {});
+                RangeFile file = RangeFile.readBack(new RangeLocation.Local(filePath), _ -> {});
                 BlockHeader parent =
-                        last.height() == 0 && number > 0 ? file.readHeaders().parent() : last;
+                        last.height() == 0 && file.getCustody().range().firstHeight() > 1
+                                ? file.readHeaders().parent()
+                                : last;
                 if (!parent.origin().equals(start.origin())) {
                     throw new VerificationException("it is of " + parent.origin());
                 }
@@ -53,27 +75,27 @@ public record CodedDirectory(Path dataDirectory) {
                 last = end;
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
-                throw new InterruptedIOException("interrupted while verifying " + path);
+                throw new InterruptedIOException("interrupted while verifying " + filePath);
             } catch (NoSuchFileException _) {
                 return new Verdict(start, last.height(), null);
             } catch (IOException | FormatException | VerificationException e) {
-                return new Verdict(start, last.height(), path + " is damaged: " + e.getMessage());
+                return new Verdict(start, last.height(), filePath + " is damaged: " + e.getMessage());
             }
         }
     }
 
     /** Returns the lowest number that has a file, or 0. */
     long findFirstNumber() throws IOException {
-        return Math.max(0, CodedLayout.of(dataDirectory).findFirstNumber());
+        return Math.max(0, getLayout().findFirstNumber());
     }
 
     /** Returns the file of range {@code number}, which is still pending if the node stopped early, or null if there is no readable one. */
     @Nullable
     RangeFile findRangeFile(long number) {
-        CodedLayout layout = CodedLayout.of(dataDirectory);
-        Path path = layout.getRangeFile(number);
+        CodedLayout layout = getLayout();
+        Path filePath = layout.getRangeFile(number);
         try {
-            RangeFile file = RangeFile.open(Files.exists(path) ? path : layout.getPendingFile());
+            RangeFile file = RangeFile.open(Files.exists(filePath) ? filePath : layout.getPendingFile());
             return file.getCustody().range().number() == number ? file : null;
         } catch (IOException | FormatException _) {
             return null;
@@ -89,5 +111,14 @@ public record CodedDirectory(Path dataDirectory) {
             throw new VerificationException("its headers do not follow height " + parent.height());
         }
         return headers;
+    }
+
+    private CodedLayout getLayout() {
+        return isOfStore() ? new CodedLayout(path) : CodedLayout.of(path);
+    }
+
+    private Matcher matchStoreName() {
+        return STORE_NAME.matcher(
+                String.valueOf(path.toAbsolutePath().normalize().getFileName()));
     }
 }

@@ -43,6 +43,12 @@ final class CodedRanges implements CodedHistory {
     }
 
     @Override
+    public long getFirstHeight() {
+        RangeDescriptor first = store.getFirstRange();
+        return Math.max(first == null ? 1 : first.firstHeight(), getExpiredHeight() + 1);
+    }
+
+    @Override
     public long getCertifiedHeight() {
         return store.getCatalog().getSeries().lastHeight();
     }
@@ -73,7 +79,7 @@ final class CodedRanges implements CodedHistory {
     @Override
     public <T> T query(long height, HistorySection.Query<T> query) {
         try {
-            return query.run(new Section(store.getCatalog().findByHeight(Math.max(height, getExpiredHeight() + 1))));
+            return query.run(new Section(store.getCatalog().findByHeight(Math.max(height, getFirstHeight()))));
         } catch (IOException | UncheckedIOException | FormatException e) {
             throw new HistoryUnavailableException(
                     HistoryUnavailableException.Reason.DAMAGED, "cannot read the coded height " + height + ": " + e);

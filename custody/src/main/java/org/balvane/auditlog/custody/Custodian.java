@@ -1,10 +1,8 @@
 package org.balvane.auditlog.custody;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
-import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.CustodyCertificate;
@@ -20,14 +18,13 @@ import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
-import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes one node through the steps of each range: code, sign, catalog, hold, delete the full copy, expire. Every step is derived from the disk and the
+ * Takes one node through the steps of each range: code, sign, catalog, hold, move, delete the full copy, expire. Every step is derived from the disk and the
  * checkpointed state, so a restart continues anywhere. It signs only while it lacks no earlier fragment. Not thread-safe.
  */
 final class Custodian {
@@ -37,20 +34,16 @@ final class Custodian {
     private final RangeStore store;
     private final PeerSource peers;
     private final RangeCoder coder;
+    private final RangeProposer proposer;
+    private final @Nullable RangeMover mover;
     private final CustodyHost host;
     private final VoteCollector custodyVotes;
     private final VoteCollector expiryVotes;
     private final ExpiryPlanner expiryPlanner;
     private final boolean keepsFullCopies;
 
-    /**
-     * The statement of the pending file. A certificate may count that fragment until a checkpoint has the range's certificate or a later
-     * epoch, so the file is not replaced before.
-     */
-    private @Nullable Custody pending;
-
     private boolean isPendingRead;
-    private @Nullable RangePlanner planner;
+
     private long lastRepairNumber = -1;
 
     /** The number of ranges below which no file is left. */
@@ -69,6 +62,9 @@ final class Custodian {
         expiryPlanner = new ExpiryPlanner(log.getHistory(), store.getCatalog());
         this.keepsFullCopies = keepsFullCopies;
         coder = new RangeCoder(log.getHistory(), store, peers);
+        proposer = new RangeProposer(log, store, peers, coder);
+        FragmentStore fragmentStore = store.getFragmentStore();
+        mover = fragmentStore == null ? null : new RangeMover(store, fragmentStore);
     }
 
     /** Any thread may call this. */
@@ -85,7 +81,7 @@ final class Custodian {
         store.dropDamagedRows();
         if (!isPendingRead) {
             RangeFile file = store.readPending();
-            pending = file == null || !store.getFragments().isOwnFile(file) ? null : file.getCustody();
+            store.setPending(file != null && store.getFragments().isOwnFile(file) ? file : null);
             isPendingRead = true;
         }
         RangeSeries logged = state.getRanges().coded();
@@ -94,10 +90,13 @@ final class Custodian {
         if (known.getCount() > expired.rangeCount()) {
             store.markExpired(expired);
         }
-        if (deleteExpiredFiles() || holdExistingFile(known)) {
+        if (deleteExpiredFiles() || store.holdExistingFiles()) {
             return true;
         }
+        // A failing store ends the step here, so that the node neither signs nor fills its disk with repaired files.
+        boolean hasMoved = mover != null && mover.moveNextFile();
         if (known.getCount() < logged.getCount()) {
+            Custody pending = store.getPending();
             boolean isPendingLogged =
                     pending != null && known.append(pending.range(), pending).equals(logged);
             store.getCatalog()
@@ -109,20 +108,11 @@ final class Custodian {
         } else if (sweepNextFile(state)) {
             return true;
         } else if (known.equals(logged)) {
-            if (!keepsFullCopies) {
-                log.getMaintenance().deleteCodedSegments(known.endIndex());
-            }
+            deleteFullCopies(known);
             claimCustody(state);
             voteForExpiry(state);
-            try {
-                voteForNextRange(state);
-            } catch (HistoryUnavailableException e) {
-                if (e.getReason() == HistoryUnavailableException.Reason.PRUNED) {
-                    log.getMaintenance().requestPrunedSegment(logged.lastHeight() + 1);
-                }
-                throw e;
-            }
-            return false;
+            voteForNextRange(state);
+            return hasMoved || (mover != null && mover.deleteExpiredFiles());
         } else {
             // The node has restarted below a checkpoint that it had seen.
             return false;
@@ -172,25 +162,31 @@ final class Custodian {
         }
     }
 
-    /** Only a file that matched the catalog gets a range's name, and the scrubber checks its content. */
-    private boolean holdExistingFile(RangeSeries known) throws IOException {
-        long number = store.getHeldCount();
-        boolean exists =
-                number < known.getCount() && Files.exists(store.getLayout().getRangeFile(number));
-        if (exists) {
-            store.markHeld(store.getCatalog().read(number).range());
+    /**
+     * Waits for a second certificate; see {@link RangeProposer#prepareStatement}. If range 0 starts above height 1, its segments stay until
+     * it expires, since rebuilt ones begin only at its first checkpoint.
+     */
+    private void deleteFullCopies(RangeSeries known) throws IOException {
+        RangeDescriptor first = store.getFirstRange();
+        if (!keepsFullCopies && known.getCount() > 1) {
+            long keptHeight = first != null
+                            && first.firstHeight() > 1
+                            && store.getExpired().rangeCount() == 0
+                    ? first.lastHeight()
+                    : 0;
+            log.getMaintenance().deleteCodedSegments(keptHeight, known.endIndex());
         }
-        return exists;
     }
 
     private void holdRange(Custody custody, LedgerState state)
             throws IOException, VerificationException, InterruptedException {
-        RangeFile file = custody.equals(pending) ? store.readPending() : null;
+        RangeFile file = custody.equals(store.getPending()) ? store.readPending() : null;
         if (file != null
                 && file.getCustody().equals(custody)
                 && store.getFragments().isComplete(file)) {
             store.publish(
-                    file.path(), store.getLayout().getRangeFile(custody.range().number()));
+                    store.getLayout().getPendingFile(),
+                    store.getLayout().getRangeFile(custody.range().number()));
         } else {
             restoreFile(custody, state);
         }
@@ -237,45 +233,16 @@ final class Custodian {
     private void voteForNextRange(LedgerState state) throws IOException, VerificationException, InterruptedException {
         Configuration configuration = state.getConfigurations().getNewest();
         HistoryPolicy policy = HistoryPolicy.find(configuration);
-        RangeSeries coded = state.getRanges().coded();
-        if (policy == null || !configuration.isVoter(store.getMember())) {
-            return;
-        }
-        if (pending == null || pending.range().number() < coded.getCount() || pending.epoch() < configuration.epoch()) {
-            BlockHeader end = findRangeEnd(policy, coded);
-            if (end == null
-                    || !policy.isDue(
-                            end.summary().timeMillis(),
-                            state.getHeader().summary().timeMillis())) {
-                return;
-            }
-            CodeParameters code = CodeParameters.of(configuration);
-            RangeWriter.Target target = new RangeWriter.Target(
-                    coded.getCount(),
-                    configuration.epoch(),
-                    code,
-                    store.getFragments().getIndexes(code));
-            Custody custody = coder.codeOwnCopy(target, coded.lastHeight() + 1, end.height(), state);
-            store.publish(
-                    store.getLayout().getTemporaryFile(), store.getLayout().getPendingFile());
-            pending = custody;
-        }
-        if (pending.range().number() == coded.getCount() && pending.epoch() == configuration.epoch()) {
-            Custody custody = pending;
+        Custody custody = policy != null && configuration.isVoter(store.getMember())
+                ? proposer.prepareStatement(state, policy)
+                : null;
+        if (custody != null) {
             custodyVotes.vote(
                     custody.getSignedMessage(state.getHeader().origin()),
                     getCommittee(state),
                     CodeParameters.getRequiredHolderCount(configuration),
                     signatures -> new CustodyCertificate(custody, signatures));
         }
-    }
-
-    private @Nullable BlockHeader findRangeEnd(HistoryPolicy policy, RangeSeries coded) {
-        if (planner == null || !planner.isFor(policy, coded)) {
-            RangeDescriptor last = store.getLastHeld();
-            planner = new RangePlanner(log.getHistory(), policy, coded, last == null ? 0 : last.timeMillis());
-        }
-        return planner.findEnd();
     }
 
     private static Committee getCommittee(LedgerState state) {

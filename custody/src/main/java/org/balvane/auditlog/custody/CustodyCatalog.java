@@ -20,10 +20,10 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
-import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.balvane.auditlog.format.merkle.MerkleHashes;
 import org.balvane.auditlog.format.merkle.RangeProof;
+import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.ReadableFile;
 
 /**
@@ -34,6 +34,7 @@ import org.balvane.auditlog.storage.ReadableFile;
 final class CustodyCatalog {
     private static final int ROW_BYTES = Custody.LENGTH + Hash.LENGTH + Integer.BYTES;
 
+    private final Disk disk;
     private final Path path;
     private final AtomicLong firstDamagedRow = new AtomicLong(Long.MAX_VALUE);
     private volatile RangeSeries series = RangeSeries.EMPTY;
@@ -41,7 +42,8 @@ final class CustodyCatalog {
     private record Row(Custody custody, Hash subtreeRoot) {}
 
     /** Reads {@code path}, which need not exist, and changes nothing. */
-    CustodyCatalog(Path path) throws IOException {
+    CustodyCatalog(Disk disk, Path path) throws IOException {
+        this.disk = disk;
         this.path = path;
         loadPrefix(Files.exists(path) ? Files.size(path) / ROW_BYTES : 0);
     }
@@ -98,14 +100,14 @@ final class CustodyCatalog {
             rows.writeRaw(row).writeRaw(computeChecksum(row));
         }
         Path directory = Objects.requireNonNull(path.getParent());
-        AtomicFiles.createDirectories(directory);
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        disk.createDirectories(directory);
+        try (FileChannel channel = disk.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             long offset = series.getCount() * ROW_BYTES;
             Channels.newOutputStream(channel.truncate(offset).position(offset))
                     .write(rows.toBytes().toByteArray());
-            channel.force(false);
+            disk.sync(channel);
         }
-        AtomicFiles.syncDirectory(directory);
+        disk.syncDirectory(directory);
         series = extended;
     }
 

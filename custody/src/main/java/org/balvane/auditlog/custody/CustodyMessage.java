@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.index.PostingProof;
 import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.format.index.RunId;
 import org.balvane.auditlog.format.merkle.RangeProof;
+import org.jspecify.annotations.Nullable;
 
 /** The messages with which nodes certify and rebuild coded ranges, and copy runs of the lookup index. A response repeats its request's id. */
 sealed interface CustodyMessage extends Encodable {
@@ -39,6 +40,20 @@ sealed interface CustodyMessage extends Encodable {
                     6,
                     GetRunPages.class,
                     decoder -> new GetRunPages(decoder.readI64(), RunId.readFrom(decoder), decoder.readU64()))
+            .register(7, GetProgress.class, decoder -> new GetProgress(decoder.readI64()))
+            .register(
+                    8,
+                    GetTables.class,
+                    decoder -> new GetTables(decoder.readI64(), decoder.readU64(), decoder.readEnum(TablePart.class)))
+            .register(
+                    9,
+                    GetRebuiltCells.class,
+                    decoder -> new GetRebuiltCells(
+                            decoder.readI64(),
+                            decoder.readU64(),
+                            decoder.readU32(),
+                            decoder.readU8(),
+                            decoder.readU8()))
             .register(
                     4,
                     Response.class,
@@ -66,6 +81,53 @@ sealed interface CustodyMessage extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeI64(id).writeI64(rangeNumber).writeU32(firstStripe).writeU8(stripeCount);
+        }
+    }
+
+    /** Asks for the bare cells of a fragment that the peer does not hold, and so rebuilds from {@code k} others. */
+    record GetRebuiltCells(long id, long rangeNumber, int firstStripe, int stripeCount, int fragmentIndex)
+            implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id)
+                    .writeI64(rangeNumber)
+                    .writeU32(firstStripe)
+                    .writeU8(stripeCount)
+                    .writeU8(fragmentIndex);
+        }
+    }
+
+    enum TablePart {
+        SUMMARY_HASH,
+        SUMMARY,
+        POSTINGS
+    }
+
+    /** Asks for a part of a range file that is the same for all members. */
+    record GetTables(long id, long rangeNumber, TablePart part) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeI64(rangeNumber).writeEnum(part);
+        }
+    }
+
+    /** Asks for {@link Progress}. */
+    record GetProgress(long id) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id);
+        }
+    }
+
+    /** The height up to which a member has expired its own copy of the log, and the statement of its last pending file. */
+    record Progress(long expiredHeight, @Nullable Custody pending) implements Encodable {
+        static Progress readFrom(Decoder decoder) {
+            return new Progress(decoder.readU64(), decoder.readNullable(Custody::readFrom));
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(expiredHeight).writeNullable(pending);
         }
     }
 

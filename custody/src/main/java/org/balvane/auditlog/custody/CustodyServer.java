@@ -1,93 +1,65 @@
 package org.balvane.auditlog.custody;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.coding.ReedSolomon;
+import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.index.PostingProof;
 import org.balvane.auditlog.format.index.RunHeader;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
-import org.balvane.auditlog.storage.Pacer;
 
-/** Answers the peers' requests in turn, at a bounded rate. Thread-safe. */
+/** Computes the answers to the peers' requests. Thread-safe. */
 final class CustodyServer {
-    private static final int BYTES_PER_SECOND = 48 << 20;
-
     /** What a request costs at least, so that small answers cannot keep the disk busy. */
     private static final int REQUEST_COST_BYTES = 64 << 10;
 
-    /** Covers a peer's concurrent pages, prefetches and repair. */
-    private static final int MAX_REQUESTS_PER_PEER = 24;
-
     private final RangeStore store;
     private final LookupIndex index;
-    private final CustodyHost host;
-    private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
+    private final HistoryMaintenance maintenance;
+    private final PeerSource peers;
 
-    /** In the order in which the peers are served. No queue is empty. */
-    private final LinkedHashMap<Integer, Deque<CustodyMessage.Request>> requestsByPeer = new LinkedHashMap<>();
+    /** {@code body} is empty if this node lacks the answer. */
+    record Answer(Bytes body, int costBytes) {}
 
-    CustodyServer(RangeStore store, LookupIndex index, CustodyHost host) {
+    CustodyServer(RangeStore store, LookupIndex index, HistoryMaintenance maintenance, PeerSource peers) {
         this.index = index;
         this.store = store;
-        this.host = host;
+        this.maintenance = maintenance;
+        this.peers = peers;
     }
 
-    synchronized void addRequest(int peer, CustodyMessage.Request request) {
-        Deque<CustodyMessage.Request> requests = requestsByPeer.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-        if (requests.size() < MAX_REQUESTS_PER_PEER) {
-            requests.add(request);
-            notifyAll();
-        }
-    }
-
-    void serveNextRequest() throws InterruptedException {
-        Map.Entry<Integer, CustodyMessage.Request> next = takeRequest();
+    /** Only {@link CustodyMessage.GetRebuiltCells} waits for other peers. */
+    Answer answerRequest(CustodyMessage.Request request) {
         Bytes body;
         try {
-            body = readAnswer(next.getValue());
+            body = readBody(request);
         } catch (IOException | FormatException | HistoryUnavailableException _) {
             body = Bytes.EMPTY;
         }
-        host.send(
-                MemberSet.of(next.getKey()),
-                CustodyMessage.CODEC.encode(
-                        new CustodyMessage.Response(next.getValue().id(), body)));
-        pacer.pace(Math.max(body.length(), REQUEST_COST_BYTES));
+        return new Answer(body, Math.max(REQUEST_COST_BYTES, body.length()));
     }
 
-    private synchronized Map.Entry<Integer, CustodyMessage.Request> takeRequest() throws InterruptedException {
-        while (requestsByPeer.isEmpty()) {
-            wait();
-        }
-        Map.Entry<Integer, Deque<CustodyMessage.Request>> first = requestsByPeer.pollFirstEntry();
-        CustodyMessage.Request request = first.getValue().remove();
-        if (!first.getValue().isEmpty()) {
-            requestsByPeer.put(first.getKey(), first.getValue());
-        }
-        return Map.entry(first.getKey(), request);
-    }
-
-    private Bytes readAnswer(CustodyMessage.Request request) throws IOException {
+    private Bytes readBody(CustodyMessage.Request request) throws IOException {
         return switch (request) {
-            case CustodyMessage.GetCells get -> {
-                StripeRun run =
-                        new StripeRun(readHeldStatement(get.rangeNumber()), get.firstStripe(), get.stripeCount());
-                yield new Encoder()
-                        .writeList(store.queryFile(run.custody(), file -> file.readCells(run)))
-                        .toBytes();
-            }
+            case CustodyMessage.GetCells get -> store.queryOfferedFile(get.rangeNumber(), file -> readCells(file, get));
+            case CustodyMessage.GetRebuiltCells get -> rebuildCells(get);
             case CustodyMessage.GetHeaders get ->
-                store.queryFile(readHeldStatement(get.rangeNumber()), RangeFile::readEncodedHeaders);
+                store.queryOfferedFile(get.rangeNumber(), RangeFile::readEncodedHeaders);
+            case CustodyMessage.GetTables get ->
+                store.queryOfferedFile(get.rangeNumber(), file -> switch (get.part()) {
+                    case SUMMARY_HASH -> file.summary().computeSharedHash().toBytes();
+                    case SUMMARY -> file.summary().encode();
+                    case POSTINGS -> file.readPostings();
+                });
+            case CustodyMessage.GetProgress _ ->
+                new CustodyMessage.Progress(maintenance.readOwnExpiredHeight(), store.getPending()).encode();
             case CustodyMessage.GetRunHeader get ->
                 index.listRuns(get.index(), get.index() + 1, 1).stream()
                         .map(RunHeader::encode)
@@ -101,11 +73,35 @@ final class CustodyServer {
         };
     }
 
-    private Custody readHeldStatement(long number) throws IOException {
-        if (!store.isHeld(number)) {
-            throw new IOException("this node lacks range " + number);
+    private static Bytes readCells(RangeFile file, CustodyMessage.GetCells get) throws IOException {
+        StripeRun run;
+        try {
+            run = new StripeRun(file.getCustody(), get.firstStripe(), get.stripeCount());
+        } catch (FormatException _) {
+            // The request is wrong, not the file.
+            return Bytes.EMPTY;
         }
-        return store.getCatalog().read(number);
+        return new Encoder().writeList(file.readCells(run)).toBytes();
+    }
+
+    private Bytes rebuildCells(CustodyMessage.GetRebuiltCells get) throws IOException {
+        Custody custody = store.queryOfferedFile(get.rangeNumber(), RangeFile::getCustody);
+        CodeParameters code = custody.code();
+        int fragmentIndex =
+                FormatException.checkRange("fragment index", get.fragmentIndex(), 0, code.getFragmentCount() - 1);
+        Encoder cells = new Encoder();
+        for (StripeRun part : new StripeRun(custody, get.firstStripe(), get.stripeCount()).listParts()) {
+            StripeDecoder decoder = new StripeDecoder(part);
+            peers.collectCells(part, decoder);
+            Bytes content = decoder.decode();
+            for (int offset = 0; offset < content.length(); offset += code.getStripeBytes()) {
+                Bytes stripe = content.slice(offset, Math.min(code.getStripeBytes(), content.length() - offset));
+                cells.writeRaw(
+                        ReedSolomon.encode(stripe, code.dataCount(), Math.max(code.dataCount(), fragmentIndex + 1))
+                                .get(fragmentIndex));
+            }
+        }
+        return cells.toBytes();
     }
 
     private Bytes readStatements(long firstNumber, long rangeCount) throws IOException {

@@ -15,6 +15,7 @@ import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.Pacer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +29,28 @@ public final class CustodyService implements AutoCloseable {
     /** Bounds the work that a flood of votes causes. */
     private static final Duration MIN_PAUSE = Duration.ofMillis(10);
 
+    private static final int SERVED_BYTES_PER_SECOND = 48 << 20;
+
+    /** Covers a peer's concurrent pages, prefetches and repair. */
+    private static final int MAX_REQUESTS_PER_PEER = 24;
+
+    private static final int MAX_REBUILD_REQUESTS_PER_PEER = 4;
+
+    /** A read from a fragment store takes tens of milliseconds. */
+    private static final int STORE_READER_COUNT = 8;
+
+    /** Of cells that it rebuilds for peers. With 45 members it downloads 17 MiB/s for them. */
+    private static final int REBUILT_BYTES_PER_SECOND = 1 << 20;
+
+    /** After a failure of this node's disk or fragment store. */
+    private static final Duration FAILURE_PAUSE = Duration.ofSeconds(5);
+
     private static final Logger LOG = LoggerFactory.getLogger(CustodyService.class);
 
     private final RangeStore store;
     private final PeerGatherer gatherer;
-    private final CustodyServer server;
+    private final RequestQueue requests;
+    private final RequestQueue rebuildRequests;
 
     private final Custodian custodian;
     private final RangeScrubber scrubber;
@@ -60,16 +78,23 @@ public final class CustodyService implements AutoCloseable {
         this.store = store;
         state = checkpointed;
         gatherer = new PeerGatherer(host);
-        server = new CustodyServer(store, index, host);
+
         challenger = new Challenger(store, gatherer, host);
 
         PeerSource peers = new PeerSource(store, gatherer);
+        CustodyServer server = new CustodyServer(store, index, log.getMaintenance(), peers);
+        requests = new RequestQueue(server, host, MAX_REQUESTS_PER_PEER);
+        rebuildRequests = new RequestQueue(server, host, MAX_REBUILD_REQUESTS_PER_PEER);
         custodian = new Custodian(log, store, peers, host, keepsFullCopies);
         scrubber = new RangeScrubber(store, scrubBytesPerSecond);
         log.getMaintenance()
                 .attachCodedHistory(
                         new CodedRanges(store, new ContentReader(peers, Thread::startVirtualThread)), keepsFullCopies);
-        loops.start("custody-server", server::serveNextRequest);
+        int readerCount = store.getFragmentStore() == null ? 1 : STORE_READER_COUNT;
+        for (int reader = 0; reader < readerCount; reader++) {
+            Pacer pacer = new Pacer(SERVED_BYTES_PER_SECOND / readerCount);
+            loops.start("custody-server", () -> requests.serveNextRequest(pacer));
+        }
         index.start(new PeerRuns(gatherer, () -> state));
         startIfNeeded();
     }
@@ -95,7 +120,8 @@ public final class CustodyService implements AutoCloseable {
     /** Does not block; throws {@link FormatException} for a malformed message. */
     public void onMessage(int member, Bytes encoded) {
         switch (CustodyMessage.CODEC.decode(encoded)) {
-            case CustodyMessage.Request request -> server.addRequest(member, request);
+            case CustodyMessage.GetRebuiltCells request -> rebuildRequests.addRequest(member, request);
+            case CustodyMessage.Request request -> requests.addRequest(member, request);
             case CustodyMessage.Response response -> gatherer.onResponse(member, response);
             case CustodyMessage.Vote vote -> {
                 custodian.addVote(member, vote);
@@ -136,6 +162,10 @@ public final class CustodyService implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+        FragmentStore fragmentStore = store.getFragmentStore();
+        if (fragmentStore != null) {
+            fragmentStore.close();
+        }
     }
 
     private void startIfNeeded() {
@@ -148,6 +178,8 @@ public final class CustodyService implements AutoCloseable {
                 Thread.sleep(Challenger.INTERVAL);
                 challenger.challengeNextMember(state);
             });
+            Pacer pacer = new Pacer(REBUILT_BYTES_PER_SECOND);
+            loops.start("custody-rebuilder", () -> rebuildRequests.serveNextRequest(pacer));
             loops.start("custody-scrubber", scrubber::scrubNextRange);
         }
         if (isStarted && firstSeenMillis == 0) {
@@ -167,7 +199,9 @@ public final class CustodyService implements AutoCloseable {
                 LOG.warn("Coded history has to wait: {}", problem);
             }
             lastProblem = problem;
-            Thread.sleep(POLL_INTERVAL);
+            boolean isLocalFailure = e instanceof HistoryUnavailableException unavailable
+                    && unavailable.getReason() == HistoryUnavailableException.Reason.DAMAGED;
+            Thread.sleep(isLocalFailure ? FAILURE_PAUSE : POLL_INTERVAL);
         }
         Thread.sleep(MIN_PAUSE);
         var _ = events.tryAcquire(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);

@@ -1,10 +1,9 @@
 package org.balvane.auditlog.custody;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +34,9 @@ final class PeerGatherer {
     private static final Logger LOG = LoggerFactory.getLogger(PeerGatherer.class);
     private static final Duration HEDGE_DELAY = Duration.ofMillis(300);
 
+    /** The peer first gathers cells itself, several times. */
+    private static final Duration REBUILD_HEDGE_DELAY = Duration.ofSeconds(3);
+
     /** A node drops a message for a peer whose queue is long. */
     private static final Duration RESEND_DELAY = Duration.ofSeconds(2);
 
@@ -47,6 +49,10 @@ final class PeerGatherer {
     interface Receiver {
         /** Takes an answer, and returns false if it adds nothing. Throws if it is invalid. */
         boolean accept(int peer, Bytes body) throws VerificationException;
+    }
+
+    private interface RoundRunner {
+        boolean run(Round round) throws InterruptedException;
     }
 
     private record Call(Set<Integer> awaitedPeers, BlockingQueue<Map.Entry<Integer, Bytes>> answers) {}
@@ -70,13 +76,28 @@ final class PeerGatherer {
             Receiver receiver)
             throws InterruptedException {
         AtomicInteger missingCount = new AtomicInteger(answerCount);
-        return runRound(peers, createRequest, missingCount::get, timeout, (peer, body) -> {
-            if (receiver.accept(peer, body)) {
-                missingCount.decrementAndGet();
-                return true;
-            }
-            return false;
-        });
+        return runRound(
+                peers,
+                createRequest,
+                (peer, body) -> {
+                    if (receiver.accept(peer, body)) {
+                        missingCount.decrementAndGet();
+                        return true;
+                    }
+                    return false;
+                },
+                round -> round.run(missingCount::get, timeout));
+    }
+
+    /** Asks all connected {@code peers} at once, and waits for all their answers up to {@code timeout}. */
+    void askAll(
+            MemberSet peers, LongFunction<CustodyMessage.Request> createRequest, Duration timeout, Receiver receiver)
+            throws InterruptedException {
+        runRound(peers.intersect(host.getConnectedPeers()), createRequest, receiver, round -> round.askAll(timeout));
+    }
+
+    MemberSet getConnectedPeers() throws InterruptedException {
+        return host.getConnectedPeers();
     }
 
     /** Asks until {@code countMissingAnswers} is 0, for answers of unequal worth. Returns false if that fails within {@code timeout}. */
@@ -86,22 +107,18 @@ final class PeerGatherer {
             Duration timeout,
             Receiver receiver)
             throws InterruptedException {
-        return runRound(host.getConnectedPeers(), createRequest, countMissingAnswers, timeout, receiver);
+        return runRound(
+                host.getConnectedPeers(), createRequest, receiver, round -> round.run(countMissingAnswers, timeout));
     }
 
     private boolean runRound(
-            MemberSet peers,
-            LongFunction<CustodyMessage.Request> createRequest,
-            IntSupplier countMissingAnswers,
-            Duration timeout,
-            Receiver receiver)
+            MemberSet peers, LongFunction<CustodyMessage.Request> createRequest, Receiver receiver, RoundRunner runner)
             throws InterruptedException {
         long id = ThreadLocalRandom.current().nextLong();
         Call call = new Call(ConcurrentHashMap.newKeySet(), new LinkedBlockingQueue<>());
         callsById.put(id, call);
         try {
-            return new Round(peers, call, CustodyMessage.CODEC.encode(createRequest.apply(id)), receiver)
-                    .run(countMissingAnswers, timeout);
+            return runner.run(new Round(peers, call, createRequest.apply(id), receiver));
         } finally {
             callsById.remove(id);
         }
@@ -118,30 +135,37 @@ final class PeerGatherer {
         }
     }
 
+    /** Concurrent calls so spread over the peers. */
+    private synchronized int takeFastestPeer(List<Integer> candidates) {
+        int peer = Collections.min(candidates, Comparator.comparingLong(latencyNanos::get));
+        candidates.removeIf(candidate -> candidate == peer);
+        latencyNanos.set(peer, Long.MAX_VALUE);
+        return peer;
+    }
+
     private final class Round {
         private final Call call;
         private final Bytes request;
+        private final Duration hedgeDelay;
         private final Receiver receiver;
-        private final Deque<Integer> unaskedPeers = new ArrayDeque<>();
+        private final List<Integer> unaskedPeers = new ArrayList<>();
 
         /** The request times of the peers whose answers have not been processed. */
         private final Map<Integer, Long> requestNanosByPeer = new HashMap<>();
 
-        Round(MemberSet peers, Call call, Bytes request, Receiver receiver) {
+        Round(MemberSet peers, Call call, CustodyMessage.Request request, Receiver receiver) {
             this.call = call;
-            this.request = request;
+            this.request = CustodyMessage.CODEC.encode(request);
+            hedgeDelay = request instanceof CustodyMessage.GetRebuiltCells ? REBUILD_HEDGE_DELAY : HEDGE_DELAY;
             this.receiver = receiver;
-            List<Map.Entry<Integer, Long>> latencies = new ArrayList<>();
-            peers.forEach(peer -> latencies.add(Map.entry(peer, latencyNanos.get(peer))));
-            Collections.shuffle(latencies);
-            latencies.sort(Map.Entry.comparingByValue());
-            latencies.forEach(latency -> unaskedPeers.add(latency.getKey()));
+            peers.forEach(unaskedPeers::add);
+            Collections.shuffle(unaskedPeers);
         }
 
         boolean run(IntSupplier countMissingAnswers, Duration timeout) throws InterruptedException {
             int answerCount = countMissingAnswers.getAsInt();
             long deadlineNanos = System.nanoTime() + timeout.toNanos();
-            long hedgeNanos = System.nanoTime() + HEDGE_DELAY.toNanos();
+            long hedgeNanos = System.nanoTime() + hedgeDelay.toNanos();
             askPeers(answerCount);
             for (int missingCount = answerCount; missingCount > 0; ) {
                 if (requestNanosByPeer.size() + unaskedPeers.size() < missingCount
@@ -155,7 +179,7 @@ final class PeerGatherer {
                         host.send(MemberSet.select(Limits.MAX_MEMBER_COUNT, call.awaitedPeers()::contains), request);
                     }
                     askPeers(Math.max(answerCount, requestNanosByPeer.size()));
-                    hedgeNanos = System.nanoTime() + (unaskedPeers.isEmpty() ? RESEND_DELAY : HEDGE_DELAY).toNanos();
+                    hedgeNanos = System.nanoTime() + (unaskedPeers.isEmpty() ? RESEND_DELAY : hedgeDelay).toNanos();
                 } else {
                     acceptAnswer(answer.getKey(), answer.getValue());
                     if (countMissingAnswers.getAsInt() == missingCount) {
@@ -167,14 +191,27 @@ final class PeerGatherer {
             return true;
         }
 
+        boolean askAll(Duration timeout) throws InterruptedException {
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            askPeers(unaskedPeers.size());
+            while (!requestNanosByPeer.isEmpty()) {
+                Map.Entry<Integer, Bytes> answer =
+                        call.answers().poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                if (answer == null) {
+                    return false;
+                }
+                acceptAnswer(answer.getKey(), answer.getValue());
+            }
+            return true;
+        }
+
         private void askPeers(int peerCount) {
             MemberSet peers = MemberSet.EMPTY;
             while (peers.size() < peerCount && !unaskedPeers.isEmpty()) {
-                int peer = unaskedPeers.remove();
+                int peer = takeFastestPeer(unaskedPeers);
                 peers = peers.with(peer);
                 call.awaitedPeers().add(peer);
                 requestNanosByPeer.put(peer, System.nanoTime());
-                latencyNanos.set(peer, Long.MAX_VALUE);
             }
             host.send(peers, request);
         }

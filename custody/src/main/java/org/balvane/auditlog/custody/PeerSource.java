@@ -4,10 +4,18 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.KeyIndex;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -17,8 +25,11 @@ import org.balvane.auditlog.storage.HistoryUnavailableException;
 final class PeerSource implements ContentReader.Source {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    /** Headers are the longest answer, and no client waits for them. */
-    private static final Duration HEADERS_TIMEOUT = Duration.ofSeconds(30);
+    /** For long or slow answers, for which no client waits. */
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A silent peer delays each poll by this much. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
 
     private final RangeStore store;
     private final PeerGatherer peers;
@@ -55,13 +66,94 @@ final class PeerSource implements ContentReader.Source {
 
     RangeHeaders fetchHeaders(RangeDescriptor range, LedgerState state) throws InterruptedException {
         List<RangeHeaders> result = new ArrayList<>();
-        peers.gather(id -> new CustodyMessage.GetHeaders(id, range.number()), 1, HEADERS_TIMEOUT, (_, body) -> {
+        peers.gather(id -> new CustodyMessage.GetHeaders(id, range.number()), 1, REPAIR_TIMEOUT, (_, body) -> {
             RangeHeaders headers = Decoder.decode(body, RangeHeaders::readFrom);
             headers.verify(
                     range, state.getConfigurations(), state.getHeader().origin().shard());
             return result.add(headers);
         });
         return getResult(result, "the headers of " + range);
+    }
+
+    /** Returns another member's summary whose shared tables {@code f + 1} voters confirm. */
+    RangeSummary fetchSummary(Custody custody, Configuration configuration) throws InterruptedException {
+        long number = custody.range().number();
+        Map<Bytes, Integer> voterCounts = new HashMap<>();
+        peers.gatherMissing(
+                id -> new CustodyMessage.GetTables(id, number, CustodyMessage.TablePart.SUMMARY_HASH),
+                () -> configuration.getFaultLimit()
+                        + 1
+                        - voterCounts.values().stream().reduce(0, Math::max),
+                TIMEOUT,
+                (peer, body) -> configuration.isVoter(peer)
+                        && body.length() == Hash.LENGTH
+                        && voterCounts.merge(body, 1, Integer::sum) > 0);
+        List<RangeSummary> result = new ArrayList<>();
+        if (voterCounts.values().stream().anyMatch(count -> count > configuration.getFaultLimit())) {
+            peers.gather(
+                    id -> new CustodyMessage.GetTables(id, number, CustodyMessage.TablePart.SUMMARY),
+                    1,
+                    TIMEOUT,
+                    (_, body) -> {
+                        RangeSummary summary = Decoder.decode(body, RangeSummary::readFrom);
+                        if (!summary.custody().equals(custody)
+                                || voterCounts.getOrDefault(
+                                                summary.computeSharedHash().toBytes(), 0)
+                                        <= configuration.getFaultLimit()) {
+                            throw new VerificationException(
+                                    "too few members confirm the summary of " + custody.range());
+                        }
+                        return result.add(summary);
+                    });
+        }
+        return getResult(result, "a confirmed summary of " + custody.range());
+    }
+
+    Bytes fetchPostings(RangeDescriptor range) throws InterruptedException {
+        if (range.getEntryCount() == 0) {
+            return Bytes.EMPTY;
+        }
+        List<Bytes> result = new ArrayList<>();
+        peers.gather(
+                id -> new CustodyMessage.GetTables(id, range.number(), CustodyMessage.TablePart.POSTINGS),
+                1,
+                REPAIR_TIMEOUT,
+                (_, body) -> {
+                    if (!KeyIndex.build(body).computeRoot().equals(range.keyRoot())) {
+                        throw new VerificationException("the postings are not those of " + range);
+                    }
+                    return result.add(body);
+                });
+        return getResult(result, "the postings of " + range);
+    }
+
+    /** Has a peer outside {@code excluded} rebuild the cells of one fragment. Returns that peer and the unverified cells. */
+    Map.Entry<Integer, Bytes> fetchRebuiltCells(StripeRun run, int fragmentIndex, MemberSet excluded)
+            throws InterruptedException {
+        List<Map.Entry<Integer, Bytes>> result = new ArrayList<>();
+        peers.gatherFrom(
+                peers.getConnectedPeers().filter(peer -> !excluded.contains(peer)),
+                id -> new CustodyMessage.GetRebuiltCells(
+                        id, run.custody().range().number(), run.firstStripe(), run.stripeCount(), fragmentIndex),
+                1,
+                REPAIR_TIMEOUT,
+                (peer, body) -> {
+                    FormatException.checkRange(
+                            "the cells' length", body.length(), run.getFragmentLength(), run.getFragmentLength());
+                    return result.add(Map.entry(peer, body));
+                });
+        return getResult(result, "rebuilt cells of " + run.custody().range());
+    }
+
+    /** Returns the unverified answers of all other voters that give one in time. */
+    List<CustodyMessage.Progress> fetchProgress(LedgerState state) throws InterruptedException {
+        List<CustodyMessage.Progress> answers = new ArrayList<>();
+        peers.askAll(
+                state.getConfigurations().getNewest().getVoters(),
+                CustodyMessage.GetProgress::new,
+                PROGRESS_TIMEOUT,
+                (_, body) -> answers.add(Decoder.decode(body, CustodyMessage.Progress::readFrom)));
+        return answers;
     }
 
     /** Returns at least one statement of {@code series}, from {@code firstNumber} on. */

@@ -9,7 +9,6 @@ import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.RangeDescriptor;
-import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Validation;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
@@ -25,6 +24,7 @@ final class RangeCoder {
     private final LogHistory history;
     private final RangeStore store;
     private final PeerSource peers;
+    private final AssistedRepair assistedRepair;
     private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
 
     /** The state after the last range that was coded from the log. */
@@ -34,6 +34,7 @@ final class RangeCoder {
         this.history = history;
         this.store = store;
         this.peers = peers;
+        assistedRepair = new AssistedRepair(store, peers);
     }
 
     /** Replays and codes this node's blocks into the temporary file, which is then synced and read back. */
@@ -72,18 +73,35 @@ final class RangeCoder {
         try {
             restored = codeOwnCopy(target, range.firstHeight(), range.lastHeight(), newest);
         } catch (HistoryUnavailableException | VerificationException _) {
-            restored = codeFragments(target, custody, newest);
+            restored = restoreFromPeers(target, custody, newest);
         }
         if (!restored.equals(custody)) {
             throw new VerificationException("coding " + range + " gives " + restored + "; expected " + custody);
         }
     }
 
-    private Custody codeFragments(RangeWriter.Target target, Custody custody, LedgerState newest)
+    private Custody restoreFromPeers(RangeWriter.Target target, Custody custody, LedgerState newest)
+            throws IOException, VerificationException, InterruptedException {
+        RangeHeaders headers = peers.fetchHeaders(custody.range(), newest);
+        if (assistedRepair.tryWriteFile(
+                custody,
+                store.getFragments().getIndexes(custody.code()),
+                headers,
+                newest.getConfigurations().getNewest())) {
+            return readBack(custody);
+        }
+        Custody restored = codeFragments(target, custody, headers);
+        if (restored.equals(custody)) {
+            assistedRepair.excludeLiars(
+                    RangeFile.open(store.getLayout().getTemporaryFile()).summary());
+        }
+        return restored;
+    }
+
+    private Custody codeFragments(RangeWriter.Target target, Custody custody, RangeHeaders headers)
             throws IOException, VerificationException, InterruptedException {
         // A cache of its own keeps a repair from evicting what clients read.
         ContentReader content = new ContentReader(peers, Thread::startVirtualThread);
-        RangeHeaders headers = peers.fetchHeaders(custody.range(), newest);
         RangeStart start = content.readStart(custody);
         RangeBlocks blocks = new RangeBlocks(custody, headers, start);
         try (RangeWriter writer = createWriter(target, start)) {
@@ -112,12 +130,11 @@ final class RangeCoder {
     }
 
     private RangeWriter createWriter(RangeWriter.Target target, RangeStart start) throws IOException {
-        AtomicFiles.createDirectories(store.getLayout().directory());
-        return new RangeWriter(store.getLayout().getTemporaryFile(), target, start);
+        return new RangeWriter(store.getDisk(), store.prepareTemporaryFile(), target, start);
     }
 
     private Custody readBack(Custody written) throws IOException, InterruptedException {
-        if (!RangeFile.readBack(store.getLayout().getTemporaryFile(), pacer::pace)
+        if (!RangeFile.readBack(new RangeLocation.Local(store.getLayout().getTemporaryFile()), pacer::pace)
                 .getCustody()
                 .equals(written)) {
             throw new IOException("the fragment of " + written.range() + " reads back as another");

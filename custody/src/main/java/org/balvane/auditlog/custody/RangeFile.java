@@ -18,14 +18,12 @@ import org.balvane.auditlog.format.merkle.MemoryTree;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.merkle.RangeProof;
 import org.balvane.auditlog.storage.HistoryMaintenance;
-import org.balvane.auditlog.storage.PageCache;
-import org.balvane.auditlog.storage.ReadableFile;
 
 /**
  * What one member keeps of a coded range: its fragments, the key index, the {@link RangeHeaders}, a {@link RangeSummary} and a footer.
  * Every read verifies a hash, and throws {@link FormatException} if the file is damaged. Immutable.
  */
-record RangeFile(Path path, RangeSummary summary) {
+record RangeFile(RangeLocation location, RangeSummary summary) {
     private static final int FORMAT_VERSION = 1;
 
     /** The format version, and the summary's length and hash. */
@@ -34,17 +32,19 @@ record RangeFile(Path path, RangeSummary summary) {
     private static final int MAX_SUMMARY_BYTES = 16 << 20;
 
     static RangeFile open(Path path) throws IOException {
-        try (ReadableFile input = ReadableFile.open(path)) {
-            int footerOffset = FormatException.checkRange(
-                            "the range file's length", input.getSize(), FOOTER_BYTES, Integer.MAX_VALUE)
-                    - FOOTER_BYTES;
-            Decoder footer = new Decoder(input.read(footerOffset, FOOTER_BYTES));
-            FormatException.checkRange("the range file's version", footer.readU8(), FORMAT_VERSION, FORMAT_VERSION);
-            int length = FormatException.checkRange(
-                    "the summary's length", footer.readU32(), 0, Math.min(footerOffset, MAX_SUMMARY_BYTES));
-            Bytes summary = checkHash("summary", input.read(footerOffset - length, length), footer.readHash());
-            return new RangeFile(path, Decoder.decode(summary, RangeSummary::readFrom));
-        }
+        return open(new RangeLocation.Local(path));
+    }
+
+    static RangeFile open(RangeLocation location) throws IOException {
+        int footerOffset = FormatException.checkRange(
+                        "the range file's length", location.readSize(), FOOTER_BYTES, Integer.MAX_VALUE)
+                - FOOTER_BYTES;
+        Decoder footer = new Decoder(location.read(footerOffset, FOOTER_BYTES));
+        FormatException.checkRange("the range file's version", footer.readU8(), FORMAT_VERSION, FORMAT_VERSION);
+        int length = FormatException.checkRange(
+                "the summary's length", footer.readU32(), 0, Math.min(footerOffset, MAX_SUMMARY_BYTES));
+        Bytes summary = checkHash("summary", location.read(footerOffset - length, length), footer.readHash());
+        return new RangeFile(location, Decoder.decode(summary, RangeSummary::readFrom));
     }
 
     /** Returns what follows the headers. */
@@ -56,6 +56,10 @@ record RangeFile(Path path, RangeSummary summary) {
                 .writeU32(encoded.length())
                 .write(Hash.compute(encoded))
                 .toBytes();
+    }
+
+    boolean isPending() {
+        return location instanceof RangeLocation.Local(Path path) && CodedLayout.isPending(path);
     }
 
     Custody getCustody() {
@@ -74,7 +78,19 @@ record RangeFile(Path path, RangeSummary summary) {
         int length =
                 FormatException.checkRange("the headers' length", summary.headersLength(), 0, RangeHeaders.MAX_LENGTH);
         return checkHash(
-                "headers", read(summary.getCellsLength() + getPostingsLength(), length), summary.headersHash());
+                "headers",
+                location.read(summary.getCellsLength() + getPostingsLength(), length),
+                summary.headersHash());
+    }
+
+    Bytes readPostings() throws IOException {
+        Bytes postings = location.read(summary.getCellsLength(), getPostingsLength());
+        KeyIndex keys = KeyIndex.build(postings);
+        if (!keys.equals(summary.keys())
+                || !keys.computeRoot().equals(getCustody().range().keyRoot())) {
+            throw new FormatException("the key index does not match its certified root");
+        }
+        return postings;
     }
 
     RangeHeaders readHeaders() throws IOException {
@@ -91,7 +107,7 @@ record RangeFile(Path path, RangeSummary summary) {
                     .prove(
                             key,
                             range.getEntryCount(),
-                            (offset, length) -> read(summary.getCellsLength() + offset, length))
+                            (offset, length) -> location.read(summary.getCellsLength() + offset, length))
                     .verify(range, key);
         } catch (VerificationException e) {
             throw new FormatException("the key index is altered: " + e.getMessage(), e);
@@ -99,28 +115,23 @@ record RangeFile(Path path, RangeSummary summary) {
     }
 
     /** Reads the whole file from its device, and checks it against its statement. Returns the checked file. */
-    static RangeFile readBack(Path path, HistoryMaintenance.Throttle throttle)
+    static RangeFile readBack(RangeLocation location, HistoryMaintenance.Throttle throttle)
             throws IOException, InterruptedException {
-        PageCache.dropPages(path);
-        RangeFile file = open(path);
+        location.dropCachedContent();
+        RangeFile file = open(location);
         Custody custody = file.getCustody();
         List<MemoryTree> trees = file.buildCellTrees();
-        for (int offset = 0; offset < custody.contentLength(); ) {
-            StripeRun run = StripeRun.findAt(custody, offset);
+        for (StripeRun run : StripeRun.listLongest(custody)) {
             throttle.acquire(file.readCells(run, trees).size() * run.getFragmentLength());
-            offset += run.getContentLength();
         }
-        KeyIndex keys = KeyIndex.build(file.read(file.summary.getCellsLength(), file.getPostingsLength()));
-        if (!keys.equals(file.summary.keys())
-                || !keys.computeRoot().equals(custody.range().keyRoot())) {
-            throw new FormatException("the key index does not match its certified root");
-        }
-        throttle.acquire(file.getPostingsLength() + file.readEncodedHeaders().length());
+        throttle.acquire(
+                file.readPostings().length() + file.readEncodedHeaders().length());
         return file;
     }
 
     private List<Cells> readCells(StripeRun run, List<MemoryTree> trees) throws IOException {
-        Bytes stripes = read(trees.size() * run.getFragmentOffset(), trees.size() * run.getFragmentLength());
+        Bytes stripes =
+                location.read((long) trees.size() * run.getFragmentOffset(), trees.size() * run.getFragmentLength());
         MemoryTree roots = new MemoryTree(summary.fragmentRoots());
         List<Cells> result = new ArrayList<>();
         for (RangeSummary.Fragment fragment : summary.fragments()) {
@@ -163,12 +174,6 @@ record RangeFile(Path path, RangeSummary summary) {
 
     private int getPostingsLength() {
         return getCustody().range().getEntryCount() * Long.BYTES;
-    }
-
-    private Bytes read(int offset, int length) throws IOException {
-        try (ReadableFile input = ReadableFile.open(path)) {
-            return input.read(offset, length);
-        }
     }
 
     private static Bytes checkHash(String name, Bytes content, Hash expected) {

@@ -3,7 +3,6 @@ package org.balvane.auditlog.custody;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeDescriptor;
-import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.storage.LogHistory;
 import org.jspecify.annotations.Nullable;
 
@@ -17,24 +16,26 @@ final class RangePlanner {
 
     private final LogHistory history;
     private final HistoryPolicy policy;
-    private final RangeSeries previous;
+    private final long firstHeight;
+    private final long firstIndex;
     private final long previousEndMillis;
 
     private long byteCount;
     private long height;
     private @Nullable BlockHeader end;
 
-    /** Plans the range after {@code previous}, whose last block has the log time {@code previousEndMillis}. */
-    RangePlanner(LogHistory history, HistoryPolicy policy, RangeSeries previous, long previousEndMillis) {
+    /** Plans a range whose parent block has the log time {@code previousEndMillis}. */
+    RangePlanner(LogHistory history, HistoryPolicy policy, long firstHeight, long firstIndex, long previousEndMillis) {
         this.history = history;
         this.policy = policy;
-        this.previous = previous;
+        this.firstHeight = firstHeight;
+        this.firstIndex = firstIndex;
         this.previousEndMillis = previousEndMillis;
-        height = previous.lastHeight();
+        height = firstHeight - 1;
     }
 
-    boolean isFor(HistoryPolicy otherPolicy, RangeSeries otherPrevious) {
-        return policy.equals(otherPolicy) && previous.equals(otherPrevious);
+    boolean isFor(HistoryPolicy otherPolicy, long otherFirstHeight) {
+        return policy.equals(otherPolicy) && firstHeight == otherFirstHeight;
     }
 
     /** Returns the header of the range's last block, or null if the log does not reach it yet. */
@@ -56,8 +57,8 @@ final class RangePlanner {
     /** The limit on time keeps a quiet shard from holding full copies for more than two periods. */
     private boolean isEnd(BlockHeader header) {
         return byteCount >= policy.rangeBytes()
-                || header.height() - previous.lastHeight() == RangeDescriptor.MAX_BLOCK_COUNT
-                || header.treeSize() - previous.endIndex() >= MAX_ENTRY_COUNT
+                || header.height() - firstHeight + 1 == RangeDescriptor.MAX_BLOCK_COUNT
+                || header.treeSize() - firstIndex >= MAX_ENTRY_COUNT
                 || policy.isDue(previousEndMillis, header.summary().timeMillis());
     }
 }

@@ -3,10 +3,14 @@ package org.balvane.auditlog.custody;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.Pacer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the range files and the catalog in a cycle, so that damage is repaired before the margin is used up. Not thread-safe. */
 final class RangeScrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(RangeScrubber.class);
     private static final Duration PAUSE_BETWEEN_PASSES = Duration.ofSeconds(10);
 
     /** What a file costs at least, for its system calls. */
@@ -38,7 +42,12 @@ final class RangeScrubber {
         long number = Math.max(nextNumber, store.getExpired().rangeCount());
         nextNumber = number + 1;
         if (store.isHeld(number)) {
-            store.scrub(store.getCatalog().read(number), pacer::pace);
+            try {
+                store.scrub(store.getCatalog().read(number), pacer::pace);
+            } catch (HistoryUnavailableException e) {
+                LOG.warn("Cannot scrub range {}: {}", number, e.getMessage());
+                Thread.sleep(PAUSE_BETWEEN_PASSES);
+            }
         }
     }
 }

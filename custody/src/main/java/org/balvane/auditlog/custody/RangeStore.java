@@ -1,19 +1,19 @@
 package org.balvane.auditlog.custody;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.RangeDescriptor;
-import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.ledger.CertifiedRanges;
+import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LruCache;
@@ -27,6 +27,8 @@ public final class RangeStore {
     private static final int CACHED_FILE_COUNT = 16;
     private static final int MAX_SUSPECT_COUNT = 4096;
 
+    private final Disk disk;
+    private final @Nullable FragmentStore fragmentStore;
     private final CodedLayout layout;
     private final int member;
     private final CustodyCatalog catalog;
@@ -36,7 +38,9 @@ public final class RangeStore {
     private final NavigableMap<Long, RangeDescriptor> suspects = new ConcurrentSkipListMap<>();
 
     private volatile LruCache<Custody, RangeFile> files = new LruCache<>(CACHED_FILE_COUNT);
+    private volatile @Nullable RangeDescriptor firstRange;
     private volatile @Nullable RangeDescriptor lastHeld;
+    private volatile @Nullable RangeFile pending;
     private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
     private final AssignedFragments fragments;
 
@@ -44,13 +48,26 @@ public final class RangeStore {
         T run(RangeFile file) throws IOException;
     }
 
-    /** Creates no file. The store holds nothing until {@link #markHeld} has seen each range file. */
-    public RangeStore(Path dataDirectory, int member, Consumer<String> onDamage) throws IOException {
+    /** Creates no file. The store holds nothing until {@link #holdExistingFiles} has seen the range files. */
+    public RangeStore(
+            Disk disk, Path dataDirectory, @Nullable FragmentStore fragmentStore, int member, Consumer<String> onDamage)
+            throws IOException {
+        this.disk = disk;
+        this.fragmentStore = fragmentStore;
         this.member = member;
         this.onDamage = onDamage;
         layout = CodedLayout.of(dataDirectory);
-        catalog = new CustodyCatalog(layout.getCatalog());
+        catalog = new CustodyCatalog(disk, layout.getCatalog());
         fragments = new AssignedFragments(member, layout);
+    }
+
+    Disk getDisk() {
+        return disk;
+    }
+
+    @Nullable
+    FragmentStore getFragmentStore() {
+        return fragmentStore;
     }
 
     CodedLayout getLayout() {
@@ -91,12 +108,21 @@ public final class RangeStore {
             return false;
         }
         for (long end = Math.min(expired.rangeCount(), CodedLayout.getBucketEnd(number)); number < end; number++) {
-            Files.deleteIfExists(layout.getRangeFile(number));
-        }
-        if (number == CodedLayout.getBucketEnd(number - 1)) {
-            Files.delete(Objects.requireNonNull(layout.getRangeFile(number - 1).getParent()));
+            deleteLocalFile(number);
         }
         return true;
+    }
+
+    /** Deletes the bucket with its last file. */
+    void deleteLocalFile(long number) throws IOException {
+        disk.delete(layout.getRangeFile(number));
+        if (number + 1 == CodedLayout.getBucketEnd(number)) {
+            try {
+                disk.delete(Objects.requireNonNull(layout.getRangeFile(number).getParent()));
+            } catch (DirectoryNotEmptyException _) {
+                // An empty bucket would only cost each search one listing.
+            }
+        }
     }
 
     CustodyCatalog getCatalog() {
@@ -117,9 +143,49 @@ public final class RangeStore {
         return suspects;
     }
 
-    /** Extends the held prefix by {@code range}. */
-    void markHeld(RangeDescriptor range) {
+    /** Returns range 0 once it is held, or null. */
+    @Nullable
+    RangeDescriptor getFirstRange() {
+        return firstRange;
+    }
+
+    /** Extends the held prefix up to {@code range}. */
+    void markHeld(RangeDescriptor range) throws IOException {
+        if (firstRange == null) {
+            firstRange = catalog.read(0).range();
+        }
         lastHeld = range;
+    }
+
+    /**
+     * Extends the held prefix by the files that exist, here or in the fragment store, up to the end of a bucket. It opens only the last,
+     * and the scrubber checks the others. Returns false if the next range has no file.
+     */
+    boolean holdExistingFiles() throws IOException {
+        long firstNumber = getHeldCount();
+        long maxEndNumber = Math.min(catalog.getSeries().getCount(), CodedLayout.getBucketEnd(firstNumber));
+        if (firstNumber >= maxEndNumber) {
+            return false;
+        }
+        Set<Long> numbers = layout.listBucket(firstNumber);
+        if (fragmentStore != null && !numbers.contains(firstNumber)) {
+            numbers.addAll(fragmentStore.listBucket(firstNumber));
+        }
+        long endNumber = firstNumber;
+        while (endNumber < maxEndNumber && numbers.contains(endNumber)) {
+            endNumber++;
+        }
+        if (endNumber == firstNumber) {
+            return false;
+        }
+        Custody last = catalog.read(endNumber - 1);
+        try {
+            openFile(last);
+        } catch (IOException | FormatException e) {
+            reportDamage(last, e);
+        }
+        markHeld(last.range());
+        return true;
     }
 
     /** Forgets the ranges from a damaged row of the catalog on. Their files are found again once the rows are restored. */
@@ -132,21 +198,31 @@ public final class RangeStore {
         }
     }
 
-    /** Runs {@code query} on the file of a held range. A failure makes it a suspect, and is a {@link HistoryUnavailableException}. */
+    /** Runs {@code query} on the file of a held range. A failure is a {@link HistoryUnavailableException}, and damage makes it a suspect. */
     <T> T queryFile(Custody custody, FileQuery<T> query) {
-        Path path = layout.getRangeFile(custody.range().number());
         try {
-            return query.run(files.get(custody, () -> checkStatement(RangeFile.open(path), custody)));
+            return query.run(files.get(custody, () -> openFile(custody)));
         } catch (IOException | FormatException e) {
             throw reportDamage(custody, e);
         }
     }
 
+    /** Like {@link #queryFile}, for a peer that may also ask for the pending range. */
+    <T> T queryOfferedFile(long number, FileQuery<T> query) throws IOException {
+        RangeFile file = pending;
+        if (isHeld(number)) {
+            return queryFile(catalog.read(number), query);
+        }
+        if (file == null || file.getCustody().range().number() != number) {
+            throw new IOException("this node lacks range " + number);
+        }
+        return query.run(file);
+    }
+
     /** Reads a held range's file from its device, and makes it a suspect if it is damaged. Returns whether it is intact. */
     boolean scrub(Custody custody, HistoryMaintenance.Throttle throttle) throws InterruptedException {
         try {
-            checkStatement(
-                    RangeFile.readBack(layout.getRangeFile(custody.range().number()), throttle), custody);
+            checkStatement(RangeFile.readBack(locateFile(custody), throttle), custody);
             return true;
         } catch (IOException | FormatException e) {
             reportDamage(custody, e);
@@ -158,22 +234,46 @@ public final class RangeStore {
     @Nullable
     RangeFile readPending() throws IOException, InterruptedException {
         try {
-            RangeFile file = RangeFile.readBack(layout.getPendingFile(), _ -> {});
+            RangeFile file = RangeFile.readBack(new RangeLocation.Local(layout.getPendingFile()), _ -> {});
             // A killed process may have left its name unsynced.
-            AtomicFiles.syncDirectory(layout.directory());
+            disk.syncDirectory(layout.directory());
             return file;
         } catch (NoSuchFileException | FormatException _) {
             return null;
         }
     }
 
+    /** Returns the statement of the last pending file, which may have been certified since, or null. */
+    @Nullable
+    Custody getPending() {
+        RangeFile file = pending;
+        return file == null ? null : file.getCustody();
+    }
+
+    void setPending(@Nullable RangeFile file) {
+        pending = file;
+    }
+
+    Path prepareTemporaryFile() throws IOException {
+        disk.createDirectories(layout.directory());
+        return layout.getTemporaryFile();
+    }
+
     /** Durably renames a synced file. */
     void publish(Path source, Path target) throws IOException {
-        Path directory = Objects.requireNonNull(target.getParent());
-        AtomicFiles.createDirectories(directory);
-        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        AtomicFiles.syncDirectory(directory);
+        disk.createDirectories(Objects.requireNonNull(target.getParent()));
+        disk.publish(source, target);
         files = new LruCache<>(CACHED_FILE_COUNT);
+    }
+
+    private RangeLocation locateFile(Custody custody) {
+        long number = custody.range().number();
+        RangeLocation.Local local = new RangeLocation.Local(layout.getRangeFile(number));
+        return fragmentStore == null ? local : new RangeLocation.Movable(local, fragmentStore.locateFile(number));
+    }
+
+    private RangeFile openFile(Custody custody) throws IOException {
+        return checkStatement(RangeFile.open(locateFile(custody)), custody);
     }
 
     private RangeFile checkStatement(RangeFile file, Custody custody) {
@@ -185,7 +285,7 @@ public final class RangeStore {
 
     private HistoryUnavailableException reportDamage(Custody custody, Exception cause) {
         long number = custody.range().number();
-        String description = "cannot read " + layout.getRangeFile(number) + ": " + cause;
+        String description = "cannot read " + locateFile(custody) + ": " + cause;
         if (!Thread.currentThread().isInterrupted()
                 && number >= expired.rangeCount()
                 && suspects.size() < MAX_SUSPECT_COUNT

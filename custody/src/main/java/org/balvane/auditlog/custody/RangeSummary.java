@@ -1,6 +1,7 @@
 package org.balvane.auditlog.custody;
 
 import java.util.List;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
@@ -92,6 +93,34 @@ record RangeSummary(
                 readHashes(decoder),
                 KeyIndex.readFrom(decoder),
                 decoder.readList("producer", KeyIndex.MAX_ENTRY_COUNT, ProducerRow::readFrom));
+    }
+
+    /** Returns the hash of the tables that all members have alike. */
+    Hash computeSharedHash() {
+        return Hash.compute(new Encoder()
+                .write(custody)
+                .writeList(fragmentRoots)
+                .writeU32(firstBlockOffset)
+                .write(startFrontier)
+                .writeList(nodes)
+                .write(keys)
+                .writeList(producers)
+                .toBytes());
+    }
+
+    /** Returns the summary of another member's file of the same range. */
+    RangeSummary withOwnParts(List<Fragment> ownFragments, Bytes encodedHeaders) {
+        return new RangeSummary(
+                custody,
+                ownFragments,
+                fragmentRoots,
+                encodedHeaders.length(),
+                Hash.compute(encodedHeaders),
+                firstBlockOffset,
+                startFrontier,
+                nodes,
+                keys,
+                producers);
     }
 
     List<Integer> getFragmentIndexes() {

@@ -29,12 +29,14 @@ import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.KeyIndex;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
+import org.balvane.auditlog.storage.Disk;
 
 /** Codes the blocks of one range, and writes one member's {@link RangeFile}. It checks that they match their headers. Not thread-safe. */
 final class RangeWriter implements Closeable {
     /** One long sync would delay those of the log. */
     private static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
+    private final Disk disk;
     private final Target target;
     private final RangeStart start;
     private final FileChannel channel;
@@ -62,13 +64,14 @@ final class RangeWriter implements Closeable {
         }
     }
 
-    RangeWriter(Path file, Target target, RangeStart start) throws IOException {
+    RangeWriter(Disk disk, Path file, Target target, RangeStart start) throws IOException {
+        this.disk = disk;
         this.target = target;
         this.start = start;
         last = start.parent();
         Bytes encodedStart = start.encode().encode();
         firstBlockOffset = encodedStart.length();
-        channel = FileChannel.open(
+        channel = disk.open(
                 file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
         output = Channels.newOutputStream(channel);
         content = new StripeEncoder(target.code(), target.fragmentIndexes(), output);
@@ -105,7 +108,7 @@ final class RangeWriter implements Closeable {
         }
         if (channel.position() - syncedLength >= SYNC_INTERVAL_BYTES) {
             syncedLength = channel.position();
-            channel.force(false);
+            disk.sync(channel);
         }
     }
 
@@ -144,7 +147,7 @@ final class RangeWriter implements Closeable {
         for (Bytes part : List.of(encodedPostings, encodedHeaders, RangeFile.encodeTail(summary))) {
             output.write(part.array(), part.offset(), part.length());
         }
-        channel.force(false);
+        disk.sync(channel);
         return custody;
     }
 

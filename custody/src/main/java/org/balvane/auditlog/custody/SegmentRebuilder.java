@@ -33,7 +33,7 @@ import org.balvane.auditlog.storage.SegmentWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the fragments in several members' data directories back into ordinary segments, without a cluster. The directories may be
+ * Turns the fragments in several members' data directories or fragment stores back into ordinary segments, without a cluster. The directories may be
  * damaged or forged. It starts at the first checkpoint in the ranges that have not expired, and stops at the first range that has too few
  * intact fragments.
  */
@@ -60,10 +60,10 @@ public final class SegmentRebuilder {
     }
 
     /** Writes segments below {@code output}, in the layout of an archive. Returns, by shard, why the later ranges could not be rebuilt. */
-    public static Map<Integer, String> rebuildSegments(
-            ConfigurationChain chain, List<Path> dataDirectories, Path output) throws IOException {
+    public static Map<Integer, String> rebuildSegments(ConfigurationChain chain, List<Path> paths, Path output)
+            throws IOException {
         SortedMap<Integer, List<CodedDirectory>> directoriesByShard = new TreeMap<>();
-        for (Path path : dataDirectories) {
+        for (Path path : paths) {
             CodedDirectory directory = new CodedDirectory(path);
             int shard = directory.exists() ? directory.findShard(chain) : -1;
             if (shard >= 0) {
@@ -84,7 +84,7 @@ public final class SegmentRebuilder {
     }
 
     private void rebuildShard() throws IOException, VerificationException {
-        directories.forEach(this::readSegmentStarts);
+        directories.stream().filter(directory -> !directory.isOfStore()).forEach(this::readSegmentStarts);
         try {
             for (long number = findFirstNumber(); ; number++) {
                 List<RangeFile> files = selectFiles(number);
@@ -117,7 +117,7 @@ public final class SegmentRebuilder {
 
     /** Members write their pending files at different times, so too few of those are no loss. */
     private static boolean isUncertified(List<RangeFile> files) {
-        return !hasEnoughFragments(files) && files.stream().allMatch(file -> CodedLayout.isPending(file.path()));
+        return !hasEnoughFragments(files) && files.stream().allMatch(RangeFile::isPending);
     }
 
     private static boolean hasEnoughFragments(List<RangeFile> files) {
@@ -131,11 +131,9 @@ public final class SegmentRebuilder {
 
     private void readSegmentStarts(CodedDirectory directory) {
         try {
-            chain = chain.extendAll(
-                    DataDirectory.open(directory.dataDirectory()).readSuccessors());
-            for (SegmentFile file : SegmentFiles.list(directory.dataDirectory()).stream()
-                    .limit(1)
-                    .toList()) {
+            chain = chain.extendAll(DataDirectory.open(directory.path()).readSuccessors());
+            for (SegmentFile file :
+                    SegmentFiles.list(directory.path()).stream().limit(1).toList()) {
                 try (SegmentReader reader = SegmentReader.open(file)) {
                     Snapshot start = reader.getStart();
                     if (start != null) {
@@ -228,7 +226,7 @@ public final class SegmentRebuilder {
             try {
                 return CodedDirectory.verifyHeaders(file, state.getHeader(), chain);
             } catch (IOException | FormatException | VerificationException e) {
-                problem = file.path() + ": " + e.getMessage();
+                problem = file.location() + ": " + e.getMessage();
             }
         }
         throw new VerificationException("no directory has valid headers; " + problem);

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
@@ -22,6 +24,20 @@ record StripeRun(Custody custody, int firstStripe, int stripeCount) {
         return new StripeRun(custody, first, Math.min(count, custody.getStripeCount() - first));
     }
 
+    /** Partitions a range into as few runs as possible, since each costs a store or a peer one request. */
+    static List<StripeRun> listLongest(Custody custody) {
+        return splitStripes(custody, 0, custody.getStripeCount(), MAX_STRIPE_COUNT);
+    }
+
+    /** Partitions this run into those whose content is of the usual size. */
+    List<StripeRun> listParts() {
+        return splitStripes(
+                custody,
+                firstStripe,
+                firstStripe + stripeCount,
+                findAt(custody, 0).stripeCount());
+    }
+
     int getContentOffset() {
         return firstStripe * custody.code().getStripeBytes();
     }
@@ -40,5 +56,11 @@ record StripeRun(Custody custody, int firstStripe, int stripeCount) {
 
     int getFragmentLength() {
         return Math.ceilDiv(getContentLength(), custody.code().dataCount());
+    }
+
+    private static List<StripeRun> splitStripes(Custody custody, int firstStripe, int endStripe, int maxCount) {
+        return IntStream.iterate(firstStripe, stripe -> stripe < endStripe, stripe -> stripe + maxCount)
+                .mapToObj(stripe -> new StripeRun(custody, stripe, Math.min(maxCount, endStripe - stripe)))
+                .toList();
     }
 }

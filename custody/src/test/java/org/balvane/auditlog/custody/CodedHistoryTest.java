@@ -17,7 +17,6 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerId;
@@ -164,7 +163,6 @@ class CodedHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(message = "does not hold height 1")
     void membersThatHaveExpiredARangeStillSignForIt() throws Exception {
         shard.runRound();
         for (int member : List.of(5, 6)) {

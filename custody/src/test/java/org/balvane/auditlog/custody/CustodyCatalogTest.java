@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.storage.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,12 +26,12 @@ class CustodyCatalogTest {
     @Test
     void findsAndProvesAnyRangeAfterARestart() throws Exception {
         int rangeCount = Integer.getInteger("catalog.range.count", 30_001);
-        CustodyCatalog written = new CustodyCatalog(directory.resolve("catalog"));
+        CustodyCatalog written = new CustodyCatalog(new Disk(), directory.resolve("catalog"));
         for (int first = 0; first < rangeCount; first += 10_000) {
             written.append(createStatements(first, Math.min(rangeCount, first + 10_000)));
         }
 
-        CustodyCatalog catalog = new CustodyCatalog(directory.resolve("catalog"));
+        CustodyCatalog catalog = new CustodyCatalog(new Disk(), directory.resolve("catalog"));
 
         assertThat(catalog.getSeries()).isEqualTo(written.getSeries());
         assertThat(catalog.getSeries().encode().length()).isLessThan(1000);
@@ -47,13 +48,13 @@ class CustodyCatalogTest {
     @Test
     void aTornAppendIsRepeated() throws Exception {
         Path file = directory.resolve("catalog");
-        new CustodyCatalog(file).append(createStatements(0, 8));
+        new CustodyCatalog(new Disk(), file).append(createStatements(0, 8));
         byte[] whole = Files.readAllBytes(file);
         byte[] torn = Arrays.copyOf(whole, whole.length - 10);
         Arrays.fill(torn, whole.length * 6 / 8 + 50, torn.length, (byte) 0);
         Files.write(file, torn);
 
-        CustodyCatalog catalog = new CustodyCatalog(file);
+        CustodyCatalog catalog = new CustodyCatalog(new Disk(), file);
         assertThat(catalog.getSeries().getCount()).isEqualTo(6);
         catalog.append(createStatements(6, 8));
 

@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentReader;
@@ -33,7 +34,7 @@ class FrozenCodeTest {
         List<CertifiedRange> runs = new ArrayList<>();
         List<BlockHeader> uncertified = new ArrayList<>();
         try (RangeWriter writer = new RangeWriter(
-                directory.resolve("range"), target, RangeStart.of(LedgerState.createGenesis(chain, 0)))) {
+                new Disk(), directory.resolve("range"), target, RangeStart.of(LedgerState.createGenesis(chain, 0)))) {
             for (SegmentFile file : SegmentFiles.list(VECTORS.resolve("logs/data-directory"))) {
                 try (SegmentReader reader = SegmentReader.open(file)) {
                     for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {

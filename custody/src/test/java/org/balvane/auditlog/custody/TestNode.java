@@ -2,12 +2,15 @@ package org.balvane.auditlog.custody;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
@@ -19,6 +22,8 @@ import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.index.RunHeader;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
@@ -34,16 +39,19 @@ final class TestNode implements CustodyHost, Closeable {
     final RangeCoder coder;
     final LookupIndex index;
     final Challenger challenger;
-    final List<String> damageReports = new ArrayList<>();
+    final List<String> damageReports = new CopyOnWriteArrayList<>();
+    final AtomicLong receivedByteCount = new AtomicLong();
 
     /** Changes the body of each response; null withholds it. */
     Function<Bytes, @Nullable Bytes> lie = body -> body;
 
-    /** No test fills the gap below a snapshot, so such a node cannot code the next range. */
+    /** No test fills a gap, so a node with one cannot code the next range before its peers have. */
     boolean awaitsBackfill;
 
+    private final CompletableFuture<Boolean> logFailure = new CompletableFuture<>();
     private final TestShard shard;
     private final PeerGatherer gatherer = new PeerGatherer(this);
+    private final FragmentStore fragmentStore;
     private final CustodyServer server;
 
     private final Custodian custodian;
@@ -52,11 +60,24 @@ final class TestNode implements CustodyHost, Closeable {
         this.shard = shard;
         this.member = member;
         this.directory = directory;
-        store = new RangeStore(directory, member, damageReports::add);
-        log = LogStore.open(directory, shard.chain.getOrigin(), member, shard.segmentBytes, new StoreListener() {
+        Disk disk = shard.disks.createDisk(member, directory);
+        Path storeDirectory = shard.getStoreDirectory(member);
+        Disk storeDisk = shard.hasStores ? shard.disks.createDisk(member, storeDirectory) : disk;
+        fragmentStore = new FragmentStore(
+                _ -> {
+                    if (!Files.isDirectory(storeDirectory)) {
+                        throw new IOException(storeDirectory + " does not exist");
+                    }
+                    return new DirectoryArchive(storeDisk, storeDirectory);
+                },
+                storeDirectory.toString(),
+                shard.chain.getOrigin(),
+                member);
+        store = new RangeStore(disk, directory, shard.hasStores ? fragmentStore : null, member, damageReports::add);
+        log = LogStore.open(disk, directory, shard.chain.getOrigin(), member, shard.segmentBytes, new StoreListener() {
             @Override
             public void onFailure(IOException cause) {
-                throw new UncheckedIOException(cause);
+                logFailure.completeExceptionally(cause);
             }
 
             @Override
@@ -65,10 +86,11 @@ final class TestNode implements CustodyHost, Closeable {
             }
         });
         index = new LookupIndex(directory, log.getHistory(), () -> 0, System::nanoTime);
-        server = new CustodyServer(store, index, this);
+
         challenger = new Challenger(store, gatherer, this);
 
         peers = new PeerSource(store, gatherer);
+        server = new CustodyServer(store, index, log.getMaintenance(), peers);
         coder = new RangeCoder(log.getHistory(), store, peers);
         custodian = new Custodian(log, store, peers, this, keepsFullCopies);
         log.getMaintenance().attachCodedHistory(new CodedRanges(store, new ContentReader(peers)), keepsFullCopies);
@@ -114,7 +136,9 @@ final class TestNode implements CustodyHost, Closeable {
                 checkpointHeights.add(height);
             }
         }
-        written.orTimeout(60, TimeUnit.SECONDS).join();
+        written.applyToEither(logFailure, result -> result)
+                .orTimeout(60, TimeUnit.SECONDS)
+                .join();
         for (long height : checkpointHeights) {
             Snapshot snapshot = shard.getSnapshot(height);
             log.commit(snapshot.certified(), () -> snapshot);
@@ -125,7 +149,9 @@ final class TestNode implements CustodyHost, Closeable {
     void awaitWrites() {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         log.writeBlock(shard.chain.getBlock(1), () -> durable.complete(true));
-        durable.orTimeout(60, TimeUnit.SECONDS).join();
+        durable.applyToEither(logFailure, result -> result)
+                .orTimeout(60, TimeUnit.SECONDS)
+                .join();
     }
 
     @Override
@@ -138,11 +164,17 @@ final class TestNode implements CustodyHost, Closeable {
         for (int recipient : recipients) {
             TestNode peer = shard.getNode(recipient);
             switch (CustodyMessage.CODEC.decode(encoded)) {
-                case CustodyMessage.Vote vote -> peer.custodian.addVote(member, vote);
+                case CustodyMessage.Vote vote -> {
+                    if (vote.topic() == CustodyMessage.Topic.CUSTODY) {
+                        shard.signedStatements.put(member, Objects.requireNonNull(store.getPending()));
+                    }
+                    peer.custodian.addVote(member, vote);
+                }
                 case CustodyMessage.Request request -> peer.serve(member, request);
                 case CustodyMessage.Response(long id, Bytes body) -> {
                     Bytes sent = lie.apply(body);
                     if (sent != null) {
+                        peer.receivedByteCount.addAndGet(sent.length());
                         peer.gatherer.onResponse(member, new CustodyMessage.Response(id, sent));
                     }
                 }
@@ -163,15 +195,12 @@ final class TestNode implements CustodyHost, Closeable {
     @Override
     public void close() throws IOException {
         index.close();
+        fragmentStore.close();
         log.close();
     }
 
-    private synchronized void serve(int peer, CustodyMessage.Request request) {
-        server.addRequest(peer, request);
-        try {
-            server.serveNextRequest();
-        } catch (InterruptedException e) {
-            throw new AssertionError(e);
-        }
+    private void serve(int peer, CustodyMessage.Request request) {
+        Bytes body = server.answerRequest(request).body();
+        send(MemberSet.of(peer), CustodyMessage.CODEC.encode(new CustodyMessage.Response(request.id(), body)));
     }
 }

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,16 +15,22 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.ledger.TestReports;
+import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.storage.TemporaryDirectory;
 
 /** The nodes of one shard in one thread, over a {@link TestChain} in place of consensus. */
@@ -31,11 +39,24 @@ final class TestShard implements Closeable {
     final TestChain chain;
     final List<ControlRecord> submittedRecords = new ArrayList<>();
 
+    /** The last statement for which each member has sent a vote. */
+    final Map<Integer, Custody> signedStatements = new HashMap<>();
+
     long segmentBytes = 4L * LogStore.MIN_SEGMENT_BYTES;
 
+    /** Whether the nodes that start from now on move their fragments to {@link #getStoreDirectory}. */
+    boolean hasStores;
+
+    DiskFactory disks = (_, _) -> new Disk();
+
+    private final List<Custody> certifiedStatements = new ArrayList<>();
     private final Path directory;
     private final NavigableMap<Integer, TestNode> nodes = new TreeMap<>();
     private final Map<Long, Snapshot> snapshots = new HashMap<>();
+
+    interface DiskFactory {
+        Disk createDisk(int member, Path root) throws IOException;
+    }
 
     TestShard(Path directory, int memberCount) {
         this.directory = directory;
@@ -73,8 +94,47 @@ final class TestShard implements Closeable {
         return node;
     }
 
+    /** Restarts a node after its member has expired its first {@code segmentCount} segments. Returns their last height. */
+    long expireSegments(int member, int segmentCount) throws IOException {
+        stopNode(member);
+        List<SegmentFile> files =
+                DataDirectory.open(getDirectory(member)).listSealedSegments().subList(0, segmentCount);
+        SegmentRange last = Objects.requireNonNull(files.getLast().range());
+        Files.createFile(getDirectory(member)
+                .resolve("segments")
+                .resolve(new SegmentRange(1, last.lastHeight(), 0, last.endIndex()).getFileName("expired")));
+        for (SegmentFile file : files) {
+            Files.delete(file.path());
+        }
+        startNode(member, false);
+        return last.lastHeight();
+    }
+
+    void assertBlocksReadBack(int member, long firstHeight, long lastHeight) {
+        for (long height = firstHeight; height <= lastHeight; height++) {
+            assertThat(getNode(member).log.getHistory().readBlock(height).encode())
+                    .isEqualTo(chain.getBlock(height).encode());
+        }
+    }
+
     Path getDirectory(int member) {
         return directory.resolve("member-" + member);
+    }
+
+    Path getStoreDirectory(int member) {
+        return directory.resolve("store-" + member);
+    }
+
+    CodedLayout getStoreLayout(int member) {
+        return new CodedLayout(
+                getStoreDirectory(member).resolve(CodedLayout.getStorePrefix(chain.getOrigin()) + member));
+    }
+
+    void createStores() throws IOException {
+        hasStores = true;
+        for (int member = 0; member < cluster.signingKeys.size(); member++) {
+            Files.createDirectories(getStoreDirectory(member));
+        }
     }
 
     TestNode getNode(int member) {
@@ -91,6 +151,12 @@ final class TestShard implements Closeable {
 
     RangeSeries getCoded() {
         return chain.getState().getRanges().coded();
+    }
+
+    /** Returns the statements of the certified ranges that have not expired. */
+    List<Custody> listKeptStatements() {
+        return certifiedStatements.subList(
+                (int) chain.getState().getRanges().expired().rangeCount(), certifiedStatements.size());
     }
 
     void setPolicy(int rangeBytes) {
@@ -144,6 +210,9 @@ final class TestShard implements Closeable {
         for (ControlRecord record : submittedRecords) {
             if (chain.getState().isAdmissible(record)) {
                 chain.appendRecords(List.of(record));
+                if (record instanceof CustodyCertificate certificate) {
+                    certifiedStatements.add(certificate.custody());
+                }
             }
         }
         submittedRecords.clear();

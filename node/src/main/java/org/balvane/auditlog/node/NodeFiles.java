@@ -10,6 +10,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.node.history.MemberStores;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -25,6 +26,7 @@ final class NodeFiles {
     private final Path genesisFile;
     private final Path tlsFile;
     private final Path dataDirectory;
+    private final MemberStores stores;
     private final SigningKeys signingKeys;
     private ConfigurationChain savedConfigurations;
     private FileTime tlsFileTime;
@@ -36,6 +38,7 @@ final class NodeFiles {
         genesisFile = settingsFile.resolveSibling(settings.genesisFile());
         tlsFile = settingsFile.resolveSibling(settings.tlsFile());
         dataDirectory = settingsFile.resolveSibling(settings.dataDirectory());
+        stores = settings.resolveStores(settingsFile);
         savedConfigurations = GenesisFile.read(genesisFile);
         Configuration newest = savedConfigurations.getNewest();
         FormatException.checkRange(settingsFile + ": member", settings.member(), 0, newest.getSlotCount() - 1);
@@ -63,6 +66,10 @@ final class NodeFiles {
 
     ConfigurationChain getSavedConfigurations() {
         return savedConfigurations;
+    }
+
+    MemberStores getStores() {
+        return stores;
     }
 
     Credentials getCredentials() {

@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.node.history.HistoryService;
+import org.balvane.auditlog.node.history.MemberStores;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.Sockets;
@@ -27,6 +28,8 @@ import org.balvane.auditlog.transport.mesh.MeshSettings;
  * @param listenHost empty for the host of the node's address in the configuration
  * @param keepFullCopies whether to keep the segments of coded history. That lets this member read and archive it alone, at 14 times the space
  *     with 45 members (journal/coded-history.md)
+ * @param fragmentStore the directory or {@code s3://} location to which fragments move, or empty to keep them in the data directory
+ * @param s3ConfigFile the endpoint and credentials for an {@code s3://} fragment store or archive, or empty
  * @param timerScale the factor by which all timers between nodes run slower. It is 1 by default, because failures then
  *     take that much longer to detect; raise it on every node if each core runs many (journal/one-machine.md)
  */
@@ -44,6 +47,8 @@ public record NodeSettings(
         int segmentBytes,
         int scrubBytesPerSecond,
         boolean keepFullCopies,
+        String fragmentStore,
+        String s3ConfigFile,
         boolean useDatagrams,
         int timerScale,
         Tuning tuning) {
@@ -58,6 +63,8 @@ public record NodeSettings(
             Map.entry("segment_bytes", Math.toIntExact(LogStore.DEFAULT_SEGMENT_BYTES)),
             Map.entry("scrub_bytes_per_second", HistoryService.DEFAULT_SCRUB_BYTES_PER_SECOND),
             Map.entry("keep_full_copies", false),
+            Map.entry("fragment_store", ""),
+            Map.entry("s3_config_file", ""),
             Map.entry("use_datagrams", MeshSettings.DEFAULT.useDatagrams()),
             Map.entry("timer_scale", 1),
             Map.entry("tuning", Tuning.DEFAULT));
@@ -77,6 +84,17 @@ public record NodeSettings(
         checkPath("signing_key_directory", signingKeyDirectory);
         checkPath("tls_file", tlsFile);
         checkPath("data_directory", dataDirectory);
+        checkPath("fragment_store", fragmentStore);
+        checkPath("s3_config_file", s3ConfigFile);
+        if (fragmentStore.contains("://") && (!fragmentStore.matches("s3://[^/]+.*") || s3ConfigFile.isEmpty())) {
+            throw new FormatException("fragment_store is '" + fragmentStore
+                    + "'; expected a directory, or s3://BUCKET/PREFIX with s3_config_file");
+        }
+    }
+
+    public MemberStores resolveStores(Path settingsFile) throws IOException {
+        return MemberStores.resolveSettings(
+                settingsFile, fragmentStore, s3ConfigFile, settingsFile.resolveSibling(dataDirectory));
     }
 
     /** Checks that both listeners can be bound, given the node's {@code host:port} in the configuration. */

@@ -43,6 +43,7 @@ import org.balvane.auditlog.node.service.ReplicaHealth;
 import org.balvane.auditlog.node.service.ServiceHost;
 import org.balvane.auditlog.node.service.UpgradeConsentFile;
 import org.balvane.auditlog.storage.CopyMarker;
+import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
@@ -158,6 +159,7 @@ final class ReplicaSession implements AutoCloseable {
                 context.endpoint()::getConfigurations,
                 HistoryNetwork.create(
                         dispatcher.getMesh(), HISTORY_CHANNEL, context.threads().getEventLoop()),
+                context.files().getStores(),
                 settings.scrubBytesPerSecond());
     }
 
@@ -173,9 +175,15 @@ final class ReplicaSession implements AutoCloseable {
         CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
         marker.checkOriginal();
         RestartOrder restartOrder = new RestartOrder(context);
+        NodeSettings settings = context.files().getSettings();
         RangeStore ranges = new RangeStore(
+                new Disk(),
                 context.files().getDataDirectory(),
-                context.files().getSettings().member(),
+                context.files()
+                        .getStores()
+                        .createFragmentStore(
+                                context.endpoint().getConfigurations().getOrigin(settings.shard()), settings.member()),
+                settings.member(),
                 description -> reportDamage(context, description));
         LogStore store = openStore(context, host);
         LookupIndex lookupIndex;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import org.balvane.auditlog.format.FormatException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,12 +26,27 @@ final class NodeSettingsTest {
             strings = {
                 "listen_host = '127.0.0.1:7000'",
                 "http_host = 'http://localhost'",
+                "fragment_store = 's3://bucket'",
+                "fragment_store = 'https://example.org/bucket'",
                 "data_directory = \"a\\u0000\""
             })
     void malformedSettingIsNamed(String line) {
         assertThatThrownBy(() -> parseSettings(line))
                 .isInstanceOf(FormatException.class)
                 .hasMessageContaining(line.substring(0, line.indexOf(' ')));
+    }
+
+    @Test
+    void aFragmentStoreLiesOutsideTheDataDirectory() throws Exception {
+        Path file = Path.of("/etc/member/node.toml");
+
+        assertThat(parseSettings("").resolveStores(file).fragmentLocation()).isNull();
+        assertThat(parseSettings("fragment_store = '../cold'")
+                        .resolveStores(file)
+                        .fragmentLocation())
+                .isEqualTo("/etc/cold");
+        assertThatThrownBy(() -> parseSettings("fragment_store = 'data/cold'").resolveStores(file))
+                .hasMessageContaining("outside the data directory");
     }
 
     @Test

@@ -12,6 +12,11 @@ public interface Archive extends Closeable {
     /** A listed file. Its {@code version} changes whenever the file is written. */
     record StoredFile(String key, long size, String version) {}
 
+    /** Opens an archive by its location, with this machine's current credentials. */
+    interface Opener {
+        Archive openArchive(String location) throws IOException;
+    }
+
     /** Reads a local file, which exists only during the call. */
     interface FileUser<T, E extends Exception> {
         T apply(Path path) throws IOException, E;

@@ -2,7 +2,7 @@ package org.balvane.auditlog.storage;
 
 import java.util.List;
 
-/** The prefix of the log that is erasure-coded over the members. Its segments may be absent. Thread-safe. */
+/** The old part of the log that is erasure-coded over the members. Its segments may be absent. Thread-safe. */
 public interface CodedHistory {
     CodedHistory NONE = new CodedHistory() {
         @Override
@@ -35,6 +35,11 @@ public interface CodedHistory {
             throw new IllegalArgumentException("height is " + height + "; no height is coded");
         }
     };
+
+    /** Returns a height below which no range is held. It is above 1 after an expiry by the quorum or by many members. Does not block. */
+    default long getFirstHeight() {
+        return getExpiredHeight() + 1;
+    }
 
     /** Returns the height up to which custody certificates are known. Does not block. */
     long getCertifiedHeight();

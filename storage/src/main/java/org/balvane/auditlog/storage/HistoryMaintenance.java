@@ -136,6 +136,16 @@ public final class HistoryMaintenance {
         return Math.max(catalog.getExpiredSize(), keepsFullCopies ? 0 : coded.getExpiredSize());
     }
 
+    /** Returns the height up to which this node's own member has expired the log. */
+    public long readOwnExpiredHeight() throws IOException {
+        return catalog.reloadExpiredHeight();
+    }
+
+    /** Returns the location of the archive that holds the pruned segment of {@code range}. */
+    public String readArchiveLocation(SegmentRange range) {
+        return catalog.readArchiveLocation(range);
+    }
+
     /** Returns whether a retained or damaged file may hold a block of {@code range}. */
     public boolean hasPartialCopy(MissingRange range) throws IOException {
         return salvageFiles.hasBlockBetween(range.firstHeight(), range.lastHeight());
@@ -300,7 +310,9 @@ public final class HistoryMaintenance {
         }
         salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
             List<SegmentRange> ranges = new ArrayList<>();
-            long coveredHeight = Math.max(catalog.getExpiredHeight(), coded.getHeldHeight());
+            boolean startsBeforeRanges = coded.getExpiredHeight() == 0
+                    && Math.max(firstHeight, catalog.getExpiredHeight() + 1) < coded.getFirstHeight();
+            long coveredHeight = Math.max(catalog.getExpiredHeight(), startsBeforeRanges ? 0 : coded.getHeldHeight());
             for (long height = Math.max(firstHeight, coveredHeight + 1); height <= lastHeight; ) {
                 SegmentRange range = catalog.findSealedCeiling(height);
                 if (range == null || range.firstHeight() > height || suspects.containsKey(range.firstHeight())) {
@@ -365,15 +377,18 @@ public final class HistoryMaintenance {
     /**
      * Deletes the sealed segments that lie wholly in the ranges whose fragments this node holds.
      *
+     * @param keptHeight the segments that hold a height up to this one stay
      * @param codedSize the entries in those ranges. The open segment is sealed if it has one of them, so that a later call deletes it
      */
-    public void deleteCodedSegments(long codedSize) throws IOException {
+    public void deleteCodedSegments(long keptHeight, long codedSize) throws IOException {
         long heldHeight = coded.getHeldHeight();
-        for (SegmentRange range = catalog.findSealedCeiling(1);
+        for (SegmentRange range = catalog.findSealedCeiling(keptHeight + 1);
                 range != null && range.lastHeight() <= heldHeight;
-                range = catalog.findSealedCeiling(1)) {
-            catalog.delete(range);
-            noteGap();
+                range = catalog.findSealedCeiling(range.lastHeight() + 1)) {
+            if (range.firstHeight() > keptHeight) {
+                catalog.delete(range);
+                noteGap();
+            }
         }
         SegmentIndex newest = catalog.getNewestIndex();
         if (newest != null && newest.startFrontier().size() < codedSize) {

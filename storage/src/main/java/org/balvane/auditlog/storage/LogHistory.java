@@ -342,7 +342,8 @@ public final class LogHistory implements SubtreeSource {
     }
 
     private boolean isOnlyCoded(long height, SegmentRange ceilingSegment) {
-        return height < ceilingSegment.firstHeight() && height <= coded.get().getHeldHeight();
+        return Math.max(height, coded.get().getFirstHeight()) < ceilingSegment.firstHeight()
+                && height <= coded.get().getHeldHeight();
     }
 
     /** Returns a height whose ceiling is the segment that holds {@code leafIndex}, or else the next segment. */

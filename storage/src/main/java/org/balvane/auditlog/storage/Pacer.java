@@ -14,9 +14,14 @@ public final class Pacer {
     }
 
     public void pace(long byteCount) throws InterruptedException {
-        long nowNanos = System.nanoTime();
-        long delayNanos = Math.max(0, dueNanos - nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
-        dueNanos = nowNanos + delayNanos;
+        pace(byteCount, System.nanoTime());
+    }
+
+    /** The time since {@code startNanos}, which the work on {@code byteCount} bytes took, counts as part of their delay. */
+    public void pace(long byteCount, long startNanos) throws InterruptedException {
+        dueNanos =
+                startNanos + Math.max(0, dueNanos - startNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+        long delayNanos = dueNanos - System.nanoTime();
         if (delayNanos >= MIN_SLEEP_NANOS) {
             TimeUnit.NANOSECONDS.sleep(delayNanos);
         }

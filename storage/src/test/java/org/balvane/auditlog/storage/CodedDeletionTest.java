@@ -44,7 +44,7 @@ class CodedDeletionTest {
         try (TestStore test = TestStore.open(directory, chain)) {
             test.maintenance.attachCodedHistory(new HeldPrefix(chain.getHeight(), thirdHeight - 2), false);
 
-            test.maintenance.deleteCodedSegments(0);
+            test.maintenance.deleteCodedSegments(0, 0);
 
             assertThat(files.getFirst().path()).doesNotExist();
             test.assertBlocks(files.get(1).firstHeight(), chain.getHeight());
@@ -64,7 +64,7 @@ class CodedDeletionTest {
             assertThat(test.damageReports).isEmpty();
             assertThat(test.maintenance.findSuspects()).isEmpty();
             test.maintenance.attachCodedHistory(new HeldPrefix(range.lastHeight(), range.lastHeight()), false);
-            test.maintenance.deleteCodedSegments(0);
+            test.maintenance.deleteCodedSegments(0, 0);
             assertThat(new DataLayout(directory).getIndex(range)).doesNotExist();
         }
     }

@@ -13,13 +13,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
  * Fails the operation with a given number and all later ones, and can then produce what a power loss would leave: any
  * mix of old and new sectors of unsynced writes, and any prefix of the unsynced directory changes.
  */
-final class CrashingDisk extends CachedDisk implements Closeable {
+public final class CrashingDisk extends CachedDisk implements Closeable {
     private static final int SECTOR_BYTES = 512;
 
     private final Path root;
@@ -29,7 +30,7 @@ final class CrashingDisk extends CachedDisk implements Closeable {
     private final Map<Path, FileModel> durableFiles = new HashMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private final List<FileChannel> readers = new ArrayList<>();
-    private int remainingCount;
+    private final AtomicInteger remainingCount;
 
     private record DirectoryChange(Path directory, Runnable apply) {}
 
@@ -48,10 +49,15 @@ final class CrashingDisk extends CachedDisk implements Closeable {
         }
     }
 
-    CrashingDisk(Path root, int successCount) throws IOException {
+    public CrashingDisk(Path root, int successCount) throws IOException {
+        this(root, new AtomicInteger(successCount), successCount);
+    }
+
+    /** Disks that share {@code remainingCount} lose their power together. The caller may change it until it is negative. */
+    public CrashingDisk(Path root, AtomicInteger remainingCount, long seed) throws IOException {
         this.root = root;
-        this.remainingCount = successCount;
-        random = new Random(successCount);
+        this.remainingCount = remainingCount;
+        random = new Random(seed);
         try (Stream<Path> paths = Files.walk(root)) {
             for (Path path : paths.filter(Files::isRegularFile).toList()) {
                 files.put(path, new FileModel(path));
@@ -60,11 +66,11 @@ final class CrashingDisk extends CachedDisk implements Closeable {
         durableFiles.putAll(files);
     }
 
-    synchronized boolean hasFailed() {
-        return remainingCount < 0;
+    public synchronized boolean hasFailed() {
+        return remainingCount.get() < 0;
     }
 
-    synchronized void writePowerLossImage(Path target) throws IOException {
+    public synchronized void writePowerLossImage(Path target) throws IOException {
         unsyncedChanges
                 .subList(0, random.nextInt(unsyncedChanges.size() + 1))
                 .forEach(change -> change.apply().run());
@@ -99,7 +105,7 @@ final class CrashingDisk extends CachedDisk implements Closeable {
 
     @Override
     public synchronized void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
-        if (remainingCount == 0) {
+        if (remainingCount.get() == 0) {
             super.write(
                     channel, buffer.slice(0, random.nextInt(buffer.remaining() / PAGE_BYTES + 1) * PAGE_BYTES), offset);
         }
@@ -155,7 +161,7 @@ final class CrashingDisk extends CachedDisk implements Closeable {
     }
 
     private void countOperation() throws IOException {
-        if (--remainingCount < 0) {
+        if (remainingCount.decrementAndGet() < 0) {
             throw new IOException("No space left on device");
         }
     }

@@ -37,7 +37,7 @@ final class ArchitectureTest {
         "client, format transport",
         "gateway, format transport client",
         "audit, format ledger storage custody",
-        "archive, format ledger storage audit",
+        "archive, format ledger storage custody audit",
         "launcher, format storage transport node client gateway",
         "history, history",
         "loadgen, format transport client gateway launcher history",

@@ -20,9 +20,9 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** A SeaweedFS process on loopback, with one S3 identity and one bucket. */
-final class SeaweedServer implements AutoCloseable {
-    static final String BUCKET = "audit";
-    static final String SECRET_KEY = "test-secret";
+public final class SeaweedServer implements AutoCloseable {
+    public static final String BUCKET = "audit";
+    public static final String SECRET_KEY = "test-secret";
     private static final String ACCESS_KEY = "test-key";
     private static final List<String> PORT_OPTIONS = List.of(
             "s3.port",
@@ -39,7 +39,7 @@ final class SeaweedServer implements AutoCloseable {
     private final Process process;
     private final S3Client client;
 
-    SeaweedServer(Path directory) throws Exception {
+    public SeaweedServer(Path directory) throws Exception {
         ExternalPrograms.requireCondition(
                 ExternalPrograms.isOnPath("weed"), "weed is not on PATH (conda-forge package: seaweedfs)");
         this.directory = Files.createDirectories(directory);
@@ -95,7 +95,7 @@ final class SeaweedServer implements AutoCloseable {
     }
 
     /** Returns a file for {@code --s3-config}. */
-    Path writeSettings(String secretKey) throws IOException {
+    public Path writeSettings(String secretKey) throws IOException {
         return Files.writeString(
                 directory.resolve(secretKey + ".toml"), """
                 version = 1
@@ -105,7 +105,22 @@ final class SeaweedServer implements AutoCloseable {
                 """.formatted(endpoint, ACCESS_KEY, secretKey));
     }
 
-    void writeObject(String key, byte[] content) {
+    public List<String> listKeys(String prefix) {
+        return client.listObjectsV2Paginator(request -> request.bucket(BUCKET).prefix(prefix)).contents().stream()
+                .map(object -> object.key())
+                .toList();
+    }
+
+    public byte[] readObject(String key) {
+        return client.getObjectAsBytes(request -> request.bucket(BUCKET).key(key))
+                .asByteArray();
+    }
+
+    public void deleteObject(String key) {
+        client.deleteObject(request -> request.bucket(BUCKET).key(key));
+    }
+
+    public void writeObject(String key, byte[] content) {
         client.putObject(request -> request.bucket(BUCKET).key(key), RequestBody.fromBytes(content));
     }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.archive.ArchiveListing;
+import org.balvane.auditlog.archive.FragmentTransfer;
 import org.balvane.auditlog.archive.ShardTransfer;
 import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.cli.CommandException;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "download",
         description =
-                "Copies an archive's segments to a directory for 'audit' or 'verify log'. Keeps those already there.")
+                "Copies the segments of an archive, or the files of a fragment store, to a directory for 'audit' or 'verify log'. Keeps those already there.")
 public final class DownloadCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -50,8 +51,19 @@ public final class DownloadCommand implements Callable<Integer> {
         try (VerifiedArchive source = options.open();
                 VerifiedArchive target =
                         new VerifiedArchive(source.getGenesis(), new DirectoryArchive(outputDirectory))) {
-            boolean foundSegment = false;
+            boolean foundFile = false;
             for (int shard : source.selectShards(selectedShard)) {
+                long fragmentCount = FragmentTransfer.copyFragments(
+                        source.getStore(),
+                        target.getStore(),
+                        source.getGenesis().getOrigin(shard));
+                if (fragmentCount > 0) {
+                    foundFile = true;
+                    spec.commandLine()
+                            .getOut()
+                            .println("shard " + shard + ": " + target + " has the " + fragmentCount + " range files of "
+                                    + source + ", unverified");
+                }
                 ArchiveListing listing = source.readListing(shard);
                 List<SegmentRange> ranges = listing.listSegments();
                 if (ranges.isEmpty()) {
@@ -64,7 +76,7 @@ public final class DownloadCommand implements Callable<Integer> {
                     spec.commandLine().getOut().println("shard " + shard + ": " + source + " holds no segment");
                     continue;
                 }
-                foundSegment = true;
+                foundFile = true;
                 List<Expiry> expiries = listing.readExpiries(source.getGenesis());
                 BlockHeader end = listing.readIndexedEnd(
                         source.getGenesis().getOrigin(shard),
@@ -100,7 +112,7 @@ public final class DownloadCommand implements Callable<Integer> {
                     failures.add(createGapFailure(shard, gaps.getFirst()));
                 }
             }
-            if (!foundSegment) {
+            if (!foundFile) {
                 throw new FormatException("--archive is '" + source + "', which holds no segment to download");
             }
         }

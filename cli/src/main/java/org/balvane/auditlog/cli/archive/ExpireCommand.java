@@ -24,8 +24,12 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.format.history.RetentionPolicy;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +104,7 @@ public final class ExpireCommand implements Callable<Integer> {
         CertifiedHeader last = findLastExpiredBlock(source, firstKeptIndex);
         if (last != null) {
             checkPolicy(source, last.header());
+            checkCoded(source, last.header());
         }
         // The segments of an earlier record may be gone, so it supplies the checkpoint to sign again.
         for (Expiry earlier : source.listExpiries()) {
@@ -162,6 +167,24 @@ public final class ExpireCommand implements Callable<Integer> {
             throw new FormatException("the retention policy keeps the entries of shard "
                     + last.origin().shard() + " from " + Instant.ofEpochMilli(cutoffMillis)
                     + " on; give an earlier cutoff");
+        }
+    }
+
+    /** Ranges follow each other without a gap, so blocks that every member expired before their turn would stop all coding. */
+    private static void checkCoded(ArchivedShard source, BlockHeader last) throws VerificationException {
+        ConfigurationChain chain = source.getConfigurations();
+        Snapshot newest = source.getSegments()
+                .readStart(source.getSegments().listRanges().getLast())
+                .orElse(null);
+        if (newest != null && HistoryPolicy.find(chain.getNewest()) != null) {
+            RangeSeries coded = LedgerState.restore(chain, last.origin().shard(), newest)
+                    .getRanges()
+                    .coded();
+            if (last.height() > coded.lastHeight()) {
+                throw new FormatException("the policy codes the entries of shard "
+                        + last.origin().shard() + ", and the archive shows only those before index " + coded.endIndex()
+                        + " as coded; give an earlier cutoff, or run 'auditlog archive' again once more are coded");
+            }
         }
     }
 

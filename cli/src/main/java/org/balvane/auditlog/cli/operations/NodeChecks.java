@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.balvane.auditlog.custody.FragmentStore;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
@@ -19,6 +20,7 @@ import org.balvane.auditlog.node.SigningKeys;
 import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.DirectWriteCheck;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -66,6 +68,9 @@ final class NodeChecks {
             DirectWriteCheck.checkDirectory(CheckReport.findExistingDirectory(dataDirectory));
             return CheckReport.checkDisk(dataDirectory);
         });
+        if (!settings.fragmentStore().isEmpty() || !settings.s3ConfigFile().isEmpty()) {
+            report.run("fragment store", this::checkFragmentStore);
+        }
         report.run("ownership", () -> ServiceAccountChecks.checkOwnership(dataDirectory, listInputPaths()));
     }
 
@@ -79,6 +84,19 @@ final class NodeChecks {
                         file.resolveSibling(settings.tlsFile()))
                 .filter(Files::exists)
                 .toList();
+    }
+
+    private String checkFragmentStore() throws IOException {
+        try (FragmentStore store = settings.resolveStores(file)
+                .createFragmentStore(chain.getOrigin(settings.shard()), settings.member())) {
+            if (store == null) {
+                return "none; s3_config_file is valid";
+            }
+            store.checkAvailable();
+            return store + " can be listed";
+        } catch (HistoryUnavailableException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     private Member getMember() {

@@ -72,7 +72,8 @@ final class LogArguments {
     @Parameters(
             arity = "1..*",
             paramLabel = "PATH",
-            description = "Data directories, archives, or directories that hold them. All copies are compared.")
+            description =
+                    "Data directories, archives, fragment stores, or directories that hold them. All copies are compared.")
     private List<Path> paths;
 
     private Map<Integer, String> rebuildProblems = Map.of();
@@ -119,7 +120,9 @@ final class LogArguments {
         }
         SegmentInventory inventory = SegmentInventory.scan(paths);
         AuditOptions options = new AuditOptions(receiptFiles, wholeCluster, until, allSignatures, allowPruned, period);
-        if (inventory.getDataDirectories().stream().map(CodedDirectory::new).noneMatch(CodedDirectory::exists)) {
+        if (inventory.listFragmentDirectories().stream()
+                .map(CodedDirectory::new)
+                .noneMatch(CodedDirectory::exists)) {
             return runAudit(chain, inventory, options, _ -> List.of());
         }
         try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
@@ -163,7 +166,7 @@ final class LogArguments {
                             (rebuildProblems.containsKey(first.shard())
                                             ? "; " + rebuildProblems.get(first.shard())
                                             : "")
-                                    + "; add other members' data directories, or --allow-pruned";
+                                    + "; add other members' data directories and fragment stores, or --allow-pruned";
                         default -> "";
                     });
         }

@@ -231,10 +231,10 @@ final class LookupIndexTest {
         Path file = listFiles().getFirst();
         byte[] intact = Files.readAllBytes(file);
         // The first pass starts at a random run.
- scrubAll();
- scrubAll();
- assertThat(file).hasBinaryContent(intact);
- byte[] damaged = intact.clone();
+        scrubAll();
+        scrubAll();
+        assertThat(file).hasBinaryContent(intact);
+        byte[] damaged = intact.clone();
         damaged[(int) (relativeOffset * intact.length)] ^= 1;
         Files.write(file, damaged);
 

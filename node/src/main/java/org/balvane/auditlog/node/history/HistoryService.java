@@ -7,6 +7,7 @@ import org.balvane.auditlog.custody.BackgroundLoops;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.transport.api.Response;
@@ -33,6 +34,7 @@ public final class HistoryService implements AutoCloseable {
             int shard,
             Supplier<ConfigurationChain> configurations,
             HistoryNetwork network,
+            Archive.Opener archives,
             long scrubBytesPerSecond) {
 
         client = new HistoryClient(network, HistoryClient.MIN_TIMEOUT);
@@ -43,6 +45,7 @@ public final class HistoryService implements AutoCloseable {
         Repairer repairer = new Repairer(
                 maintenance,
                 new SegmentFetcher(store, shard, configurations, client, scheduler),
+                new ArchiveRestorer(maintenance, shard, archives),
                 client,
                 scheduler,
                 tracker);

@@ -20,6 +20,7 @@ final class Repairer {
 
     private final HistoryMaintenance maintenance;
     private final SegmentFetcher fetcher;
+    private final ArchiveRestorer restorer;
     private final HistoryClient client;
     private final PeerScheduler scheduler;
     private final HistoryStatusTracker tracker;
@@ -43,12 +44,14 @@ final class Repairer {
     Repairer(
             HistoryMaintenance maintenance,
             SegmentFetcher fetcher,
+            ArchiveRestorer restorer,
             HistoryClient client,
             PeerScheduler scheduler,
             HistoryStatusTracker tracker) {
         this.tracker = tracker;
         this.maintenance = maintenance;
         this.fetcher = fetcher;
+        this.restorer = restorer;
         this.client = client;
         this.scheduler = scheduler;
     }
@@ -79,7 +82,7 @@ final class Repairer {
         }
         SegmentRange requested = maintenance.findRequested();
         if (requested != null
-                && attempt(requested.firstHeight(), requested.lastHeight(), () -> replaceSegment(requested))) {
+                && attempt(requested.firstHeight(), requested.lastHeight(), () -> restorePruned(requested))) {
             return;
         }
         for (HistoryMaintenance.Gap gap : gaps.reversed()) {
@@ -111,6 +114,15 @@ final class Repairer {
     private boolean replaceSegment(SegmentRange range) throws IOException, InterruptedException {
         HistoryMaintenance.Bounds bounds = maintenance.prepareRepair(range);
         return bounds == null || fetcher.repair(bounds);
+    }
+
+    /** Peers come first, since an archive may be in cold storage. */
+    private boolean restorePruned(SegmentRange range) throws IOException, InterruptedException {
+        HistoryMaintenance.Bounds bounds = maintenance.prepareRepair(range);
+        if (bounds != null && !fetcher.repair(bounds)) {
+            restorer.restoreSegment(range, bounds);
+        }
+        return true;
     }
 
     private boolean attempt(long firstHeight, long lastHeight, Task task) throws InterruptedException {

@@ -36,7 +36,9 @@ import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.DirectoryArchive;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
@@ -425,6 +427,24 @@ class HistoryServiceTest {
     }
 
     @Test
+    void aRequestedSegmentThatNoPeerHasComesFromTheMembersArchive() throws Exception {
+        commitBlocks(openStore(0), 1, 30);
+        stores.get(0).close();
+        DataDirectory directory = DataDirectory.open(getDirectory(0));
+        SegmentFile pruned = directory.listSealedSegments().getFirst();
+        Archive archive = new DirectoryArchive(root.resolve("archive"));
+        archive.upload(Archive.getKey(0, pruned.range()), pruned.path());
+        directory.prune(pruned.range(), archive.toString());
+        LogStore store = openStore(0);
+
+        store.getMaintenance().requestPrunedSegment(1);
+        startService(0);
+
+        waitUntil(() -> store.getMaintenance().findRequested() == null);
+        assertThat(store.getHistory().readBlock(1)).isEqualTo(chain.getBlock(1));
+    }
+
+    @Test
     void provesTheEntriesBeforeAGapThatPeersHavePruned() throws Exception {
         commitBlocks(openStore(1), 1, chain.getHeight());
         stores.get(1).close();
@@ -632,7 +652,15 @@ class HistoryServiceTest {
             }
         };
         ConfigurationChain configurations = chain.getState().getConfigurations();
-        services.put(member, new HistoryService(stores.get(member), 0, () -> configurations, network, 1 << 24));
+        services.put(
+                member,
+                new HistoryService(
+                        stores.get(member),
+                        0,
+                        () -> configurations,
+                        network,
+                        location -> new DirectoryArchive(Path.of(location)),
+                        1 << 24));
     }
 
     private Path getDirectory(int member) {

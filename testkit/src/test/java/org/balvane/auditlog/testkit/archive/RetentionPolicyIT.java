@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.storage.Expiry;
@@ -37,6 +38,14 @@ final class RetentionPolicyIT extends OfflineTestBase {
         deleteWithRecord(indexes.get(5), chain.getState().getConfigurations());
         assertThat(runOffline("verify log", archive).expectExitCode(1).errors()).contains("forbidden deletion");
         assertThat(runGoVerifier("log", archive)).contains("does not allow the expiry");
+    }
+
+    @Test
+    void aMemberExpiresNothingThatAPolicyHasYetToCode() throws Exception {
+        List<Long> indexes = archiveLog(new HistoryPolicy(1_000_000, 1 << 20).toSettings());
+
+        assertThat(runExpire(indexes.get(1)).expectExitCode(2).errors()).contains("only those before index 0 as coded");
+        assertThat(SegmentFiles.list(archive).getFirst().firstHeight()).isOne();
     }
 
     @Test

@@ -1,0 +1,163 @@
+package org.balvane.auditlog.custody;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.balvane.auditlog.storage.Disk;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Four members that move their fragments to directories of their own. */
+class FragmentStoreTest {
+    @TempDir
+    private Path directory;
+
+    private TestShard shard;
+
+    @BeforeEach
+    void codeHistory() throws Exception {
+        shard = new TestShard(directory, 4);
+        shard.startNodes();
+        shard.setPolicy(100_000);
+        shard.appendBlocks(40);
+        shard.certifyAll();
+        // The existing files move as well as later ones.
+        shard.createStores();
+        shard.startNodes();
+        shard.appendBlocks(30);
+        shard.certifyAll();
+    }
+
+    @AfterEach
+    void stopShard() throws IOException {
+        shard.close();
+    }
+
+    @Test
+    void fragmentsLeaveTheDiskAndAreReadAndChallengedInTheStore() throws Exception {
+        for (int member = 0; member < 4; member++) {
+            assertThat(CodedLayout.of(shard.getDirectory(member)).findFirstNumber())
+                    .isEqualTo(-1);
+            assertThat(shard.getStoreLayout(member).listBucket(0))
+                    .hasSize((int) shard.getCoded().getCount());
+            shard.getNode(0).challenger.challengeNextMember(shard.chain.getState());
+        }
+        assertThat(shard.getNode(0).challenger.getFailedMembers()).isEmpty();
+        shard.stopNode(2);
+        shard.stopNode(3);
+        shard.assertBlocksReadBack(0, 1, shard.chain.getHeight());
+        assertThat(shard.getNode(0).damageReports).isEmpty();
+    }
+
+    @Test
+    void aWipedNodeFindsItsFragmentsInTheStore() throws Exception {
+        TestNode wiped = shard.wipeNode(0);
+
+        while (wiped.store.getHeldCount() < shard.getCoded().getCount()) {
+            wiped.runStep();
+        }
+
+        assertThat(wiped.receivedByteCount).hasValueLessThan(10_000);
+        shard.assertBlocksReadBack(0, 1, shard.getCoded().lastHeight());
+    }
+
+    @Test
+    void damagedMissingAndForeignFilesAreRepairedInTheStore() throws Exception {
+        Files.write(shard.getStoreLayout(0).getRangeFile(0), new byte[5000]);
+        Files.delete(shard.getStoreLayout(0).getRangeFile(1));
+        Files.copy(
+                shard.getStoreLayout(1).getRangeFile(2),
+                shard.getStoreLayout(0).getRangeFile(2),
+                StandardCopyOption.REPLACE_EXISTING);
+        assertThat(countIntactFiles(3)).isZero();
+
+        shard.runRound();
+
+        assertThat(countIntactFiles(3)).isEqualTo(3);
+        assertThat(CodedLayout.of(shard.getDirectory(0)).findFirstNumber()).isEqualTo(-1);
+    }
+
+    @Test
+    void anOutageStartsNoRepairAndStopsSignaturesUntilItEnds() throws Exception {
+        TestNode node = shard.getNode(0);
+        node.awaitsBackfill = true;
+        long count = shard.getCoded().getCount();
+        Path hidden = Files.move(shard.getStoreDirectory(0), directory.resolve("unmounted"));
+
+        assertThatThrownBy(() -> countIntactFiles(1)).hasMessageContaining("is unavailable");
+        shard.appendBlocks(60);
+        shard.certifyAll();
+
+        assertThat(shard.getStoreDirectory(0)).doesNotExist();
+        assertThat(node.damageReports).isEmpty();
+        assertThat(shard.getCoded().getCount()).isLessThanOrEqualTo(count + 1);
+        Files.move(hidden, shard.getStoreDirectory(0));
+        shard.certifyAll();
+        assertThat(shard.getCoded().endIndex())
+                .isEqualTo(shard.chain.getState().getHeader().treeSize());
+        shard.assertBlocksReadBack(0, 1, shard.chain.getHeight());
+    }
+
+    @Test
+    void aLocalFileStaysWhileItsCopyDoesNotReadBack() throws Exception {
+        AtomicBoolean isFaulty = new AtomicBoolean(true);
+        shard.disks = (member, root) -> new Disk() {
+            @Override
+            public void sync(FileChannel channel) throws IOException {
+                if (isFaulty.get() && root.equals(shard.getStoreDirectory(member))) {
+                    channel.write(ByteBuffer.allocate(16), 100);
+                }
+                super.sync(channel);
+            }
+        };
+        long number = shard.getCoded().getCount();
+        shard.startNode(0, false).awaitsBackfill = true;
+        Path local = CodedLayout.of(shard.getDirectory(0)).getRangeFile(number);
+
+        shard.appendBlocks(30);
+        shard.certifyAll();
+
+        assertThat(local).exists();
+        isFaulty.set(false);
+        shard.certifyAll();
+        assertThat(local).doesNotExist();
+        assertThat(countIntactFiles(number + 1)).isEqualTo(number + 1);
+    }
+
+    @Test
+    void anAuditorRebuildsSegmentsFromTheStoresAlone() throws Exception {
+        Path output = Files.createDirectory(directory.resolve("rebuilt"));
+
+        assertThat(SegmentRebuilder.rebuildSegments(
+                        shard.chain.getState().getConfigurations(),
+                        List.of(
+                                shard.getStoreLayout(1).directory(),
+                                shard.getStoreLayout(3).directory()),
+                        output))
+                .isEmpty();
+
+        assertThat(SegmentFiles.list(output).getFirst().firstHeight()).isEqualTo(1);
+        assertThat(SegmentFiles.list(output).getLast().range().endIndex())
+                .isEqualTo(shard.getCoded().endIndex());
+    }
+
+    private long countIntactFiles(long endNumber) throws Exception {
+        RangeStore store = shard.getNode(0).store;
+        long count = 0;
+        for (long number = 0; number < endNumber; number++) {
+            count += store.scrub(store.getCatalog().read(number), _ -> {}) ? 1 : 0;
+        }
+        return count;
+    }
+}
