@@ -80,9 +80,13 @@ final class Hedger {
         }
         // The first probes have about half a receipt time for their answers, and a long outage costs few more.
         shard.schedule(Math.min(window.getWaitedMillis() / 3, StallDetector.POLL_INTERVAL_MILLIS), this::checkWindow);
-        if (budget.allowsHedge(window.getSentBytes())) {
+        if (budget.allowsHedge(getResentBytes())) {
             compareNodes(active);
         }
+    }
+
+    private long getResentBytes() {
+        return Math.min(window.getSentBytes(), SendWindow.MAX_RESENT_BYTES);
     }
 
     private void compareNodes(NodeConnection active) {
@@ -92,10 +96,10 @@ final class Hedger {
                 && activeProbe.node().equals(active)
                 && standbyProbe.node().equals(standby)
                 && isStandbyBetter(activeProbe, standbyProbe)) {
-            budget.recordHedge(window.getSentBytes());
+            budget.recordHedge(getResentBytes());
             shard.recordHedge();
             link.failOver(
-                    NodeSelector.Failure.UNREACHABLE,
+                    NodeSelector.Failure.PAUSED,
                     new IOException("member " + active.getMember()
                             + (activeProbe.answer().isDone() ? " is unavailable or behind its shard" : " is silent")
                             + ", and a bundle has waited " + window.getWaitedMillis() + " ms"));

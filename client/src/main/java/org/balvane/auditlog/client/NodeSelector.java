@@ -22,9 +22,10 @@ final class NodeSelector {
 
     private static final long MAX_AVOIDANCE_MILLIS = 600_000;
 
-    /** How a node failed, with the time for which it is avoided. The time doubles for repeated stalls. */
+    /** How a node failed, with the time for which it is avoided. The time doubles for repeated pauses and stalls. */
     enum Failure {
         UNREACHABLE(2_000),
+        PAUSED(2_000),
         STALLED(10_000),
         LIED(MAX_AVOIDANCE_MILLIS);
 
@@ -64,7 +65,7 @@ final class NodeSelector {
     }
 
     synchronized void recordFailure(int member, Failure failure) {
-        int doublingCount = failure == Failure.STALLED ? Math.min(stallCounts[member]++, 6) : 0;
+        int doublingCount = failure == Failure.PAUSED || failure == Failure.STALLED ? Math.min(stallCounts[member]++, 6) : 0;
         long durationMillis = Math.min(failure.avoidanceMillis << doublingCount, MAX_AVOIDANCE_MILLIS);
         avoidedUntilMillis[member] = Math.max(avoidedUntilMillis[member], Futures.getTimeMillis() + durationMillis);
     }

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
  * checkpoint does not make a receipt late: a smaller window would not shorten it (journal/slow-shard-collapses-send-window.md).
  */
 final class SendWindow {
-    /** Nearly a second of the busiest member at the peak. A sudden overload fills it, and sent entries cannot be refused. */
-    private static final long INITIAL_LIMIT_BYTES = 2 << 20;
+    /**
+     * About an equal share of a saturated shard of 45. A sudden overload fills the window, and sent entries cannot be refused, so the
+     * limit exceeds what this rate delivers in time only up to twice its recent use.
+     */
+    private static final long ASSUMED_BYTES_PER_MILLI = 700;
 
     /** About what one of 45 members saves in a second on the narrowest links. */
     static final long MIN_LIMIT_BYTES = 16 << 10;
+
+    /** The most that a new node gets before its first receipt: half of what it queues for another member. */
+    static final long MAX_RESENT_BYTES = 2 << 20;
 
     /** How long bundles may queue in the shard. The rest of a backlog waits unsigned, where it can still expire. */
     private static final long MAX_QUEUE_MILLIS = 700;
@@ -41,10 +47,15 @@ final class SendWindow {
 
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
     private final RecurringMax recentDelayMillis = new RecurringMax(MAX_QUEUE_MILLIS);
+    /** In bytes per second: the bytes that were outstanding with a bundle, over its delay. */
+    private final RecentMax recentRate = new RecentMax();
+
+    /** The bytes that were outstanding with a bundle. */
+    private final RecentMax recentUse = new RecentMax();
     private final CheckpointIntervals intervals = new CheckpointIntervals();
     private final LongSupplier clock;
     private long sentBytes;
-    private long limitBytes = INITIAL_LIMIT_BYTES;
+    private long limitBytes = ASSUMED_BYTES_PER_MILLI * 2 * MAX_QUEUE_MILLIS;
     private long steadyDelayMillis;
     private long savedMillis;
 
@@ -56,9 +67,6 @@ final class SendWindow {
 
     /** The limit that {@link #shrink} has replaced since the last checkpoint, or 0. */
     private long limitBeforeStallBytes;
-
-    /** Up to this limit, every bundle that is saved in time since its last transmission undoes {@link #shrink} by its length. */
-    private long recoveryLimitBytes;
 
     /** The most bytes that were outstanding since the last checkpoint. */
     private long peakSentBytes;
@@ -133,7 +141,7 @@ final class SendWindow {
             // The shard may have resumed with another latency. A full window drains first, so that the next sample has
             // no queue.
             baseStaleSinceMillis = now;
-            if (limitBytes > MAX_GROWTH_AFTER_PAUSE * peakSentBytes) {
+            if (limitBytes > 2 * peakSentBytes) {
                 limitBytes = Math.max(MIN_LIMIT_BYTES, MAX_GROWTH_AFTER_PAUSE * peakSentBytes);
                 baseDelayMillis = intervalMillis;
             }
@@ -171,17 +179,17 @@ final class SendWindow {
             sentBytes -= sent.removeLast().bundle.getEncodedLength();
         }
         limitBytes = Math.max(MIN_LIMIT_BYTES, sentBytes * 3 / 4);
-        recoveryLimitBytes = 0;
     }
 
     /** Halves what is sent to the next node, since a stall may be overload, which resending would make worse. */
     void shrink() {
-        recoveryLimitBytes = Math.max(recoveryLimitBytes, Math.min(limitBytes, 2 * sentBytes));
         limitBeforeStallBytes = Math.max(limitBeforeStallBytes, limitBytes);
         limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, sentBytes) / 2);
     }
 
+    /** Empties the window for another node. */
     void clear() {
+        limitBytes = Math.min(limitBytes, MAX_RESENT_BYTES);
         sent.clear();
         sentBytes = 0;
     }
@@ -221,21 +229,26 @@ final class SendWindow {
         }
     }
 
-    /** The receipts of one window scale the limit by the target delay over their delay, and at most double it. */
+    /**
+     * The limit is what the best recent rate delivers in the target delay, and at most doubles per round trip. The best rate counts, because
+     * a pause of this process, its node or its connection makes receipts late too, and a smaller window would not shorten it.
+     */
     private void adjustLimit(SignedBundle signed, long delayMillis, long totalDelayMillis) {
+        long now = clock.getAsLong();
         int savedBytes = signed.bundle.getEncodedLength();
         // A bundle waits for the checkpoint in progress, and then for its own.
         long targetMillis =
                 Math.max(getTargetDelayMillis(), baseDelayMillis + 2 * intervals.getLongestSince(signed.sentMillis));
         long estimateMillis = Math.max(1, Math.min(totalDelayMillis, Math.max(delayMillis, targetMillis)));
-        long changeBytes = Math.min(savedBytes, savedBytes * targetMillis / estimateMillis - savedBytes);
-        if (changeBytes < 0) {
-            limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, 2 * sentBytes) + changeBytes);
-            recoveryLimitBytes = 0;
-        } else if (limitBytes < recoveryLimitBytes) {
-            limitBytes = Math.min(recoveryLimitBytes, limitBytes + savedBytes);
-        } else if (limitBytes < Math.max(INITIAL_LIMIT_BYTES, 2 * sentBytes)) {
-            limitBytes += changeBytes;
-        }
+        long outstandingBytes = signed.precedingBytes + savedBytes;
+        recentRate.recordSample(now, outstandingBytes * 1000 / estimateMillis, targetMillis);
+        recentUse.recordSample(now, outstandingBytes, targetMillis);
+        long deliverableBytes = recentRate.getValue() * targetMillis / 1000;
+        long maxBytes = estimateMillis > targetMillis
+                ? deliverableBytes
+                : Math.min(
+                        Math.max(ASSUMED_BYTES_PER_MILLI * targetMillis, 2 * recentUse.getValue()),
+                        Math.max(deliverableBytes, limitBytes + savedBytes * targetMillis / estimateMillis - savedBytes));
+        limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes + savedBytes, maxBytes));
     }
 }

@@ -20,10 +20,4 @@ final class HedgeBudgetTest {
         }
         assertThat(hedgeCount).isEqualTo(100 + 2);
     }
-
-    @Test
-    void bulkBacklogIsNotHedged() {
-        assertThat(budget.allowsHedge(1 << 20)).isTrue();
-        assertThat(budget.allowsHedge(4 << 20)).isFalse();
-    }
 }

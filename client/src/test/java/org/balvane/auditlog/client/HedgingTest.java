@@ -1,12 +1,17 @@
 package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
@@ -86,6 +91,39 @@ final class HedgingTest extends ClientTestBase {
         assertThat(shard.getTexts()).containsExactly("a", "b", "c");
         assertThat(shard.appendTargets).hasSize(4).startsWith(0, 0, 0);
         assertThat(client.getHedgeCount()).isOne();
+    }
+
+    @Test
+    void producerWithALargeWindowHedges() throws Exception {
+        shard.receiptDelayMillis = 100;
+        List<CompletableFuture<SavedEntry>> results = new ArrayList<>();
+        Runnable appendBacklog = () -> IntStream.range(0, 60)
+                .forEach(_ -> results.add(assertDoesNotThrow(() -> client.append(createLargeEntry(results.size())))));
+        appendBacklog.run();
+        results.getLast().get();
+
+        shard.receiptDelayMillis = 1700;
+        setLie(0, NodeStatus.class, _ -> null);
+        appendBacklog.run();
+        TestNetwork.waitUntil("another node gets a bundle", () -> shard.appendTargets.getLast() != 0);
+        shard.receiptDelayMillis = 0;
+
+        assertThat(client.getHedgeCount()).isPositive();
+        assertThat(results.stream().map(result -> result.join().getIndex()))
+                .containsExactlyElementsOf(LongStream.range(0, results.size()).boxed().toList());
+    }
+
+    private static Entry createLargeEntry(int number) {
+        return createEntry(number + "x".repeat(Limits.MAX_ENTRY_BYTES / 2));
+    }
+
+    @Test
+    void nodeThatPausesAgainIsAvoidedForLonger() {
+        NodeSelector selector = client.getShard(0).getSelector();
+        for (int member : List.of(0, 0, 1)) {
+            selector.recordFailure(member, NodeSelector.Failure.PAUSED);
+        }
+        assertThat(selector.listCandidates()).endsWith(1, 0);
     }
 
     @Test

@@ -34,6 +34,8 @@ final class SendWindowModel {
     private long cutMillis;
     private long height;
     private long creditBytes;
+    private long resumeMillis;
+    private long nextPauseMillis;
 
     long blockIntervalMillis = 40;
 
@@ -45,6 +47,9 @@ final class SendWindowModel {
 
     /** Checkpoints arrive in bursts at multiples of this time. */
     long syncMillis = 1;
+
+    /** The producers are descheduled for random times up to this, and then run for a third as long. */
+    long maxPauseMillis;
 
     long bytesPerSecond = 10_000_000;
 
@@ -65,7 +70,12 @@ final class SendWindowModel {
         maxBundleWaitMillis = 0;
         savedEntryCount = 0;
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
-            while (!blocks.isEmpty() && blocks.getFirst().certifiedMillis() <= nowMillis) {
+            if (maxPauseMillis > 0 && nowMillis >= nextPauseMillis) {
+                resumeMillis = nowMillis + random.nextLong(maxPauseMillis);
+                nextPauseMillis = resumeMillis + STEP_MILLIS + random.nextLong(maxPauseMillis / 3);
+            }
+            boolean isRunning = nowMillis >= resumeMillis;
+            while (isRunning && !blocks.isEmpty() && blocks.getFirst().certifiedMillis() <= nowMillis) {
                 Block block = blocks.removeFirst();
                 // A node reports only the last checkpoint of a burst.
                 long lastHeight = block.height()
@@ -74,11 +84,18 @@ final class SendWindowModel {
                                 .count();
                 block.submissions().forEach(saved -> saved.client().handleReceipt(lastHeight, saved.signed()));
             }
-            clients.forEach(Client::sendEntries);
+            if (isRunning) {
+                clients.forEach(Client::sendEntries);
+            }
             if (nowMillis - cutMillis >= blockIntervalMillis) {
                 cutBlock();
             }
         }
+    }
+
+    /** Gives each producer {@code entryCount} further entries at once. */
+    void addBacklog(int entryCount) {
+        clients.forEach(client -> client.backlogCount += entryCount);
     }
 
     private void cutBlock() {
@@ -104,6 +121,7 @@ final class SendWindowModel {
         private final Deque<SignedBundle> unsaved = new ArrayDeque<>();
         private final int entriesPerSecond;
         private long createdCount;
+        private long backlogCount;
         private long progressMillis;
 
         Client(int entriesPerSecond) {
@@ -120,7 +138,7 @@ final class SendWindowModel {
         }
 
         void sendEntries() {
-            for (; createdCount * 1000 / entriesPerSecond <= nowMillis; createdCount++) {
+            for (; (createdCount - backlogCount) * 1000 / entriesPerSecond <= nowMillis; createdCount++) {
                 unsigned.addLast(new PendingEntry(ENTRY, 0));
             }
             long oldestSequence = unsaved.isEmpty()

@@ -6,9 +6,11 @@ import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SendWindowTest {
     private static final long RESUME_LIMIT_MILLIS = 10_000;
+    private static final long ANSWER_LIMIT_MILLIS = 3000;
 
     private static SendWindowModel startModel(int producerCount, int entriesPerSecond) {
         SendWindowModel model = new SendWindowModel(producerCount, entriesPerSecond);
@@ -99,6 +101,35 @@ final class SendWindowTest {
         assertThat(measureWaitWithDelayedForwarding(300))
                 .as("longest wait of an entry")
                 .isLessThan(RESUME_LIMIT_MILLIS);
+    }
+
+    /** The producer's machine loses three quarters of its time to other tenants. */
+    @ParameterizedTest
+    @CsvSource({"200, 1000", "400, 1000", "600, 800"})
+    void starvedProducerKeepsItsRate(long latencyMillis, long maxPauseMillis) {
+        SendWindowModel model = startModel(1, 1300);
+        model.latencyMillis = latencyMillis;
+        model.maxPauseMillis = maxPauseMillis;
+
+        model.run(60_000);
+
+        assertThat(model.maxEntryWaitMillis).as("longest wait of an entry").isLessThan(ANSWER_LIMIT_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000, 2500})
+    void entriesThatAreSignedAtTheOnsetOfAnOverloadAreSavedInTime(int entriesPerSecond) {
+        SendWindowModel model = startModel(1, entriesPerSecond);
+        model.latencyMillis = 150;
+        model.run(3000);
+        model.latencyMillis = 400;
+        model.bytesPerSecond = 400_000;
+        model.addBacklog(30_000);
+
+        model.run(15_000);
+
+        assertThat(model.maxBundleWaitMillis).isLessThan(ANSWER_LIMIT_MILLIS);
+        assertThat(model.savedEntryCount).isGreaterThan(15 * 360);
     }
 
     @Test
