@@ -26,6 +26,7 @@ public final class AdmissionLimit {
     private long periodStartMillis;
     private long savedBytes;
     private int growingPeriodCount;
+    private double previousMillisPerByte;
 
     public AdmissionLimit() {
         this(Futures.getTimeMillis());
@@ -55,12 +56,15 @@ public final class AdmissionLimit {
                 ? growingPeriodCount + 1
                 : 0;
         double millisPerByte = (double) periodMillis / Math.max(1, savedBytes);
-        double drainMillis = (queuedBytes - sentBytes) * millisPerByte;
+        // A paused process gets its receipts in bursts, so one period can understate the rate.
+        double leastMillisPerByte = Math.min(millisPerByte, previousMillisPerByte);
+        previousMillisPerByte = millisPerByte;
+        long unsentBytes = queuedBytes - sentBytes;
         boolean isOverloaded = limitBytes == UNLIMITED
                 ? growingPeriodCount >= OVERLOADED_PERIOD_COUNT
-                        && drainMillis > MAX_DRAIN_MILLIS
-                        && queuedBytes * millisPerByte > TOLERATED_WAIT_MILLIS
-                : drainMillis > RECOVERED_DRAIN_MILLIS;
+                        && unsentBytes * leastMillisPerByte > MAX_DRAIN_MILLIS
+                        && queuedBytes * leastMillisPerByte > TOLERATED_WAIT_MILLIS
+                : unsentBytes * millisPerByte > RECOVERED_DRAIN_MILLIS;
         limitBytes = isOverloaded ? sentBytes + savedBytes * MAX_DRAIN_MILLIS / periodMillis : UNLIMITED;
         periodStartMillis = nowMillis;
         savedBytes = 0;

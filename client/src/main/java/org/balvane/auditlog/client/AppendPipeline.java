@@ -459,7 +459,9 @@ final class AppendPipeline {
             });
         }
         lagDetector.checkLag(window.getWaitedMillis());
-        warmup.queryNode(link.getConnection(), window.getWaitedMillis());
+        warmup.queryNode(
+                link.getConnection(),
+                window.getWaitedMillis() + (unsigned.isEmpty() ? 0 : now - unsigned.getFirst().createdMillis));
         if (findStall() != null) {
             // On busy hosts a handshake takes seconds, in which the receipts often arrive.
             link.dialReplacement(this::leaveStalledNode);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * no reason for an {@link AdmissionLimit}. Only {@link #isWarmingUp} may run outside the shard's event loop.
  */
 final class WarmupQuery {
-    /** Bundles that are saved sooner cause no query. It leaves time for the answer before a limit can begin. */
+    /** Entries that are saved sooner cause no query. It leaves time for the answer before a limit can begin. */
     private static final long SLOW_RECEIPT_MILLIS = 600;
 
     private final ShardContext shard;
@@ -20,9 +20,9 @@ final class WarmupQuery {
         this.shard = shard;
     }
 
-    /** Asks the node of {@code active} once, if its oldest bundle is late after {@code waitedMillis}. */
-    void queryNode(@Nullable NodeConnection active, long waitedMillis) {
-        if (active == null || waitedMillis < SLOW_RECEIPT_MILLIS || active.equals(queriedConnection)) {
+    /** Asks the node of {@code active} once, if {@code waitMillis}, the expected wait of the next entry, is long. */
+    void queryNode(@Nullable NodeConnection active, long waitMillis) {
+        if (active == null || waitMillis < SLOW_RECEIPT_MILLIS || active.equals(queriedConnection)) {
             return;
         }
         queriedConnection = active;

@@ -17,7 +17,6 @@ final class AdmissionLimitTest {
 
     /** The send window holds {@code latencyMillis} of what the shard saves. */
     private void runLoad(long durationMillis, long offeredPerStep, long savedPerStep, long latencyMillis) {
-        refusedBytes = 0;
         savedBytes = 0;
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
             limit.recordOffered(offeredPerStep);
@@ -60,6 +59,16 @@ final class AdmissionLimitTest {
         runLoad(5000, 80, 100, 200);
         runLoad(10_000, 80, 0, 200);
         runLoad(60_000, 80, 100, 200);
+        assertThat(refusedBytes).isZero();
+        assertThat(queuedBytes).isZero();
+    }
+
+    @Test
+    void onePeriodWithFewReceiptsCausesNoRefusal() {
+        runLoad(5000, 100, 100, 200);
+        runLoad(1000, 100, 95, 200);
+        runLoad(550, 100, 10, 200);
+        runLoad(5000, 100, 200, 200);
         assertThat(refusedBytes).isZero();
         assertThat(queuedBytes).isZero();
     }
