@@ -39,12 +39,10 @@ final class AppendPipeline {
     private static final long MIN_BUNDLE_INTERVAL_NANOS = 4_000_000;
 
     /**
-     * The interval is at least the unusual part of the wait for a receipt over this number. Slow receipts mean a busy shard or an outage,
-     * and each bundle costs a signature check and a packet, again after every change of node or leader.
+     * The interval is at least the wait for a receipt over this number, so it adds 3% to that wait. Each bundle costs the client, its node and
+     * the leader a signature and a packet, again after every change of node or leader.
      */
-    private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 12;
-
-    private static final long USUAL_WAIT_MILLIS = 120;
+    private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 16;
 
     private static final long MAX_BUNDLE_INTERVAL_NANOS = 100_000_000;
 
@@ -185,8 +183,7 @@ final class AppendPipeline {
     private void flushInbox() {
         nextFlushNanos = System.nanoTime()
                 + Math.clamp(
-                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis() - USUAL_WAIT_MILLIS)
-                                / TARGET_OUTSTANDING_BUNDLE_COUNT,
+                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis()) / TARGET_OUTSTANDING_BUNDLE_COUNT,
                         MIN_BUNDLE_INTERVAL_NANOS,
                         MAX_BUNDLE_INTERVAL_NANOS);
         flushScheduled.set(false);

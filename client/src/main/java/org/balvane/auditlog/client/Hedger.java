@@ -20,16 +20,19 @@ final class Hedger {
     private record Probe(NodeConnection node, CompletableFuture<NodeStatus> answer, long previousHeight) {
         /** Returns a new probe of {@code node}, or {@code previous} while that is unanswered. */
         static Probe sendNext(NodeConnection node, @Nullable Probe previous) {
-            boolean isSameNode = previous != null && previous.node.equals(node);
-            if (previous != null && isSameNode && !previous.answer.isDone()) {
+            if (previous != null && !previous.answer.isDone()) {
                 return previous;
             }
-            long height = previous != null && isSameNode && previous.isAvailable() ? previous.getHeight() : -1;
+            long height = previous != null && previous.isAvailable() ? previous.getHeight() : -1;
             return new Probe(node, node.call(new Request.GetStatus(), NodeStatus.class), height);
         }
 
         boolean isAvailable() {
             return answer.state() == Future.State.SUCCESS && answer.resultNow().available();
+        }
+
+        boolean isUnavailable() {
+            return answer.state() == Future.State.SUCCESS && !answer.resultNow().available();
         }
 
         long getHeight() {
@@ -91,31 +94,41 @@ final class Hedger {
 
     private void compareNodes(NodeConnection active) {
         NodeConnection standby = link.findStandby();
-        if (activeProbe != null
-                && standbyProbe != null
-                && activeProbe.node().equals(active)
-                && standbyProbe.node().equals(standby)
-                && isStandbyBetter(activeProbe, standbyProbe)) {
+        Probe ownProbe = activeProbe != null && activeProbe.node().equals(active) ? activeProbe : null;
+        Probe otherProbe = standbyProbe != null && standbyProbe.node().equals(standby) ? standbyProbe : null;
+        if (otherProbe != null && otherProbe.isUnavailable()) {
+            shard.getSelector().recordFailure(otherProbe.node().getMember(), NodeSelector.Failure.UNREACHABLE);
+        }
+        if (ownProbe != null && ownProbe.isUnavailable()) {
+            // It would refuse the next bundle, but a late window sends none.
+            leaveNode(NodeSelector.Failure.UNREACHABLE, active, "is unavailable");
+        } else if (ownProbe != null && otherProbe != null && isStandbyBetter(ownProbe, otherProbe)) {
             budget.recordHedge(getResentBytes());
             shard.recordHedge();
-            link.failOver(
+            leaveNode(
                     NodeSelector.Failure.PAUSED,
-                    new IOException("member " + active.getMember()
-                            + (activeProbe.answer().isDone() ? " is unavailable or behind its shard" : " is silent")
-                            + ", and a bundle has waited " + window.getWaitedMillis() + " ms"));
-            link.connect();
+                    active,
+                    ownProbe.answer().isDone() ? "is behind its shard" : "is silent");
         } else {
-            if (standby == null || (isUnanswered(standbyProbe, standby) && isUnanswered(activeProbe, active))) {
+            if (standby == null || (isUnanswered(otherProbe) && isUnanswered(ownProbe))) {
                 // Near nodes tend to fail together.
                 link.replaceStandby();
             }
-            activeProbe = Probe.sendNext(active, activeProbe);
-            standbyProbe = standby == null ? null : Probe.sendNext(standby, standbyProbe);
+            activeProbe = Probe.sendNext(active, ownProbe);
+            standbyProbe = standby == null ? null : Probe.sendNext(standby, otherProbe);
         }
     }
 
-    private static boolean isUnanswered(@Nullable Probe probe, NodeConnection node) {
-        return probe != null && probe.node().equals(node) && !probe.answer().isDone();
+    private void leaveNode(NodeSelector.Failure failure, NodeConnection active, String state) {
+        link.failOver(
+                failure,
+                new IOException("member " + active.getMember() + " " + state + ", and a bundle has waited "
+                        + window.getWaitedMillis() + " ms"));
+        link.connect();
+    }
+
+    private static boolean isUnanswered(@Nullable Probe probe) {
+        return probe != null && !probe.answer().isDone();
     }
 
     private static boolean isStandbyBetter(Probe active, Probe standby) {

@@ -65,7 +65,8 @@ final class NodeSelector {
     }
 
     synchronized void recordFailure(int member, Failure failure) {
-        int doublingCount = failure == Failure.PAUSED || failure == Failure.STALLED ? Math.min(stallCounts[member]++, 6) : 0;
+        int doublingCount =
+                failure == Failure.PAUSED || failure == Failure.STALLED ? Math.min(stallCounts[member]++, 6) : 0;
         long durationMillis = Math.min(failure.avoidanceMillis << doublingCount, MAX_AVOIDANCE_MILLIS);
         avoidedUntilMillis[member] = Math.max(avoidedUntilMillis[member], Futures.getTimeMillis() + durationMillis);
     }

@@ -52,6 +52,7 @@ final class SendWindow {
 
     /** The bytes that were outstanding with a bundle. */
     private final RecentMax recentUse = new RecentMax();
+
     private final CheckpointIntervals intervals = new CheckpointIntervals();
     private final LongSupplier clock;
     private long sentBytes;
@@ -248,7 +249,9 @@ final class SendWindow {
                 ? deliverableBytes
                 : Math.min(
                         Math.max(ASSUMED_BYTES_PER_MILLI * targetMillis, 2 * recentUse.getValue()),
-                        Math.max(deliverableBytes, limitBytes + savedBytes * targetMillis / estimateMillis - savedBytes));
+                        Math.max(
+                                deliverableBytes,
+                                limitBytes + savedBytes * targetMillis / estimateMillis - savedBytes));
         limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes + savedBytes, maxBytes));
     }
 }

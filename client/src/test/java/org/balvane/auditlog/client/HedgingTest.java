@@ -110,7 +110,8 @@ final class HedgingTest extends ClientTestBase {
 
         assertThat(client.getHedgeCount()).isPositive();
         assertThat(results.stream().map(result -> result.join().getIndex()))
-                .containsExactlyElementsOf(LongStream.range(0, results.size()).boxed().toList());
+                .containsExactlyElementsOf(
+                        LongStream.range(0, results.size()).boxed().toList());
     }
 
     private static Entry createLargeEntry(int number) {
@@ -124,6 +125,21 @@ final class HedgingTest extends ClientTestBase {
             selector.recordFailure(member, NodeSelector.Failure.PAUSED);
         }
         assertThat(selector.listCandidates()).endsWith(1, 0);
+    }
+
+    /** The home node and its standby are on the minority side of a split, and the window has no further bundle that they could refuse. */
+    @Test
+    void unavailableNodeIsLeftAlthoughItsStandbyIsUnavailableToo() throws Exception {
+        CompletableFuture<SavedEntry> result = client.append(createEntry("a"));
+        TestNetwork.waitUntil("the home node gets the bundle", () -> !shard.appendTargets.isEmpty());
+        for (int member = 0; member < MockShard.MEMBER_COUNT; member++) {
+            shard.refusals.put(member, Optional.of(RefusalReason.UNAVAILABLE));
+        }
+        TestNetwork.waitUntil("the client leaves", () -> result.isDone() || shard.appendTargets.size() > 1);
+        shard.refusals.clear();
+
+        assertThat(result.get().getIndex()).isZero();
+        assertThat(shard.appendTargets).hasSizeGreaterThan(1);
     }
 
     @Test
