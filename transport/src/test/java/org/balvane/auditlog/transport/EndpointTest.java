@@ -26,7 +26,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Mutations;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.transport.Counters.Counter;
@@ -38,6 +37,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients against the node of member 0 in shard 0. */
 class EndpointTest {
@@ -252,20 +253,27 @@ class EndpointTest {
         assertThat(connections).extracting(Connection::isOpen).containsExactly(true, false, true);
     }
 
-    @Test
-    void limitsConnectionsPerMember() throws Exception {
-        int maxCount = Limits.MAX_PRODUCERS_PER_MEMBER + 256;
-        Endpoint client = network.createEndpoint(clientCredentials);
-        for (int i = 0; i < maxCount; i++) {
-            client.connect(0, 0, clientHandler).get();
+    @ParameterizedTest
+    @CsvSource({"4, 1280", "45, 256", "60, 256"})
+    void limitsConnectionsPerMember(int memberCount, int maxCount) throws Exception {
+        try (TestNetwork shard = new TestNetwork(memberCount, 1)) {
+            Endpoint node = shard.createEndpoint(shard.authorities.get(0).issueNode(0));
+            listen(node, Sockets.resolveAddress(node.getAddress(new Identity.Node(0, 0))));
+            Endpoint client = shard.createEndpoint(shard.authorities.get(1).issueClient(7));
+            Endpoint sameMemberClient = shard.createEndpoint(shard.authorities.get(1).issueClient(8));
+            Endpoint otherMemberClient = shard.createEndpoint(shard.authorities.get(2).issueClient(8));
+            for (int i = 0; i < maxCount; i++) {
+                client.connect(0, 0, clientHandler).get();
+            }
+
+            assertThatThrownBy(() -> sameMemberClient.connect(0, 0, clientHandler).get())
+                    .hasCauseExactlyInstanceOf(IOException.class)
+                    .hasMessageContaining("limit of " + maxCount + " connections");
+            assertThat(otherMemberClient.connect(0, 0, clientHandler).get().isOpen()).isTrue();
+            client.close();
+            waitUntil("the connections close", () -> serverHandler.closeReasons.size() == maxCount);
+            assertThat(sameMemberClient.connect(0, 0, clientHandler).get().isOpen()).isTrue();
         }
-        assertThatThrownBy(() -> connect(network.authorities.get(1).issueClient(8)))
-                .hasCauseExactlyInstanceOf(IOException.class)
-                .hasMessageContaining("limit of 1280 connections");
-        assertThat(connect(network.authorities.get(2).issueClient(8)).isOpen()).isTrue();
-        client.close();
-        waitUntil("the connections close", () -> serverHandler.closeReasons.size() == maxCount);
-        assertThat(connect(clientCredentials).isOpen()).isTrue();
     }
 
     @Test
