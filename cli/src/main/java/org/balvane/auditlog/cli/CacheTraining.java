@@ -1,6 +1,8 @@
 package org.balvane.auditlog.cli;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -8,6 +10,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -29,45 +32,23 @@ import org.balvane.auditlog.launcher.MemberDirectory;
 public final class CacheTraining {
     private static final int RESPONSE_TIMEOUT_MILLIS = 60_000;
 
-    /** The smallest shard that tolerates two faults. Its nodes share this JVM, so their calls add up. */
-    private static final int SHARD_MEMBER_COUNT = 7;
-
-    private static final int LOAD_ENTRIES_PER_SECOND = 3000;
-    private static final int LOAD_SECONDS = 6;
-
     private CacheTraining() {}
 
     /** The nodes and the gateway run until the JVM exits, so the caller deletes the temporary directory. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        Path directory = Files.createTempDirectory("auditlog-training-");
         if (arguments[0].equals("node")) {
-            runShard(directory);
+            runNodes();
         } else {
-            runCommands(directory, arguments[0].equals("gateway"));
+            runCommands(Files.createTempDirectory("auditlog-training-"), arguments[0].equals("gateway"));
         }
         System.exit(ExitCode.SUCCESS);
     }
 
-    private static void runShard(Path directory) throws IOException {
-        HostAssignment hosts = HostAssignment.createLoopback(SHARD_MEMBER_COUNT, 1);
-        // Codes every block, as a large shard does.
-        List<String> settings = List.of("tuning.max_uncoded_fan_out_bytes = 0");
-        ClusterGenerator.generate(directory, hosts, ClusterGenerator.findFreeBasePort(hosts), settings, List.of());
-        for (int member = 0; member < SHARD_MEMBER_COUNT; member++) {
-            Path settingsFile =
-                    new ClusterDirectory(directory).getMember(member).getNodeSettingsFile(0);
-            Thread.ofPlatform().daemon().start(() -> runCommand("node", "--config", settingsFile));
-        }
-        runCommand(
-                "bench",
-                "--directory",
-                directory,
-                "--rate",
-                LOAD_ENTRIES_PER_SECOND,
-                "--duration",
-                LOAD_SECONDS,
-                "--timeout",
-                10);
+    /** Starts a node for each settings file that {@link TrainingLoad} prints to standard input, and returns when that ends. */
+    private static void runNodes() {
+        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+                .lines()
+                .forEach(file -> Thread.ofPlatform().daemon().start(() -> runCommand("node", "--config", file)));
     }
 
     private static void runCommands(Path directory, boolean includesGateway) throws IOException, InterruptedException {
@@ -116,7 +97,7 @@ public final class CacheTraining {
     }
 
     /** Ignores the exit code: without a cluster a command fails, after it has loaded most of what it needs. */
-    private static void runCommand(Object... arguments) {
+    static void runCommand(Object... arguments) {
         Main.createCommandLine()
                 .setErr(new PrintWriter(Writer.nullWriter()))
                 .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
