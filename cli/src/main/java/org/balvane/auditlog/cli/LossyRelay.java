@@ -46,7 +46,8 @@ final class LossyRelay {
         while (true) {
             DatagramPacket packet = new DatagramPacket(new byte[MAX_DATAGRAM_LENGTH + 1], MAX_DATAGRAM_LENGTH + 1);
             socket.receive(packet);
-            if (packet.getLength() <= MAX_DATAGRAM_LENGTH && ThreadLocalRandom.current().nextDouble() >= LOSS_RATE) {
+            if (packet.getLength() <= MAX_DATAGRAM_LENGTH
+                    && ThreadLocalRandom.current().nextDouble() >= LOSS_RATE) {
                 packet.setSocketAddress(target);
                 SENDER.schedule(
                         () -> {

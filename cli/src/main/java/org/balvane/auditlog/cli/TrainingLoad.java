@@ -102,7 +102,8 @@ public final class TrainingLoad {
         Path directory = Files.createTempDirectory("auditlog-training-");
         HostAssignment hosts = HostAssignment.createLoopback(MEMBER_COUNT, 1);
         // Codes every block, as a large shard does, and seals a few segments.
-        List<String> settings = new ArrayList<>(List.of("tuning.max_uncoded_fan_out_bytes = 0", "segment_bytes = " + (4 << 20)));
+        List<String> settings =
+                new ArrayList<>(List.of("tuning.max_uncoded_fan_out_bytes = 0", "segment_bytes = " + (4 << 20)));
         if (DatagramTransport.isSupported()) {
             settings.add("listen_host = '" + LISTEN_HOST + "'");
         }
@@ -110,7 +111,8 @@ public final class TrainingLoad {
         if (DatagramTransport.isSupported()) {
             Path genesisFile = new ClusterDirectory(directory).getGenesisFile();
             for (Member member : GenesisFile.read(genesisFile).getNewest().members()) {
-                InetSocketAddress address = Sockets.resolveAddress(member.addresses().getFirst());
+                InetSocketAddress address =
+                        Sockets.resolveAddress(member.addresses().getFirst());
                 LossyRelay.start(address, new InetSocketAddress(LISTEN_HOST, address.getPort()));
             }
         }

@@ -89,14 +89,10 @@ final class Node implements AutoCloseable {
                             context.endpoint(), dispatcher.getMesh().getSelf()),
                     settings.httpHost(),
                     settings.httpPort());
-            IdleHeapShrinker heapShrinker = new IdleHeapShrinker();
-            HeapGrowthLimiter heapLimiter = new HeapGrowthLimiter();
             while (!stopRequest.await(MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
                 context.files().synchronize(context.endpoint());
                 supervisor.replaceFailedReplica();
                 context.threads().getEventLoop().execute(dispatcher.getRelay()::runRound);
-                heapShrinker.sampleAllocation();
-                heapLimiter.sampleUsage();
             }
             supervisor.handOverLeadership();
         }

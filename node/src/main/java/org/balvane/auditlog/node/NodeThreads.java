@@ -41,7 +41,10 @@ final class NodeThreads implements AutoCloseable {
         // Without a spare core, another thread would only add context switches.
         computeExecutor = coreCount == 1
                 ? eventLoop
-                : new ComputeExecutor(eventLoop, createPool("compute-", Math.min(coreCount - 1, MAX_COMPUTE_THREAD_COUNT), Thread.MAX_PRIORITY), System::nanoTime);
+                : new ComputeExecutor(
+                        eventLoop,
+                        createPool("compute-", Math.min(coreCount - 1, MAX_COMPUTE_THREAD_COUNT), Thread.MAX_PRIORITY),
+                        System::nanoTime);
         blockingExecutor = createPool("read-", Math.clamp(coreCount, 2, 4), Thread.NORM_PRIORITY);
     }
 

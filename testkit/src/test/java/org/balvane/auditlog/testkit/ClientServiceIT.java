@@ -121,7 +121,7 @@ final class ClientServiceIT {
         cluster = LocalCluster.startNew(directory, 4, SHARD_COUNT, new LaunchHooks() {
             @Override
             public List<String> getJvmOptions(NodeId node) {
-                return List.of("-Xmx192m");
+                return List.of("-Xms192m", "-Xmx192m");
             }
         });
         loops = Sockets.createEventLoops("test", 1);

@@ -260,19 +260,24 @@ class EndpointTest {
             Endpoint node = shard.createEndpoint(shard.authorities.get(0).issueNode(0));
             listen(node, Sockets.resolveAddress(node.getAddress(new Identity.Node(0, 0))));
             Endpoint client = shard.createEndpoint(shard.authorities.get(1).issueClient(7));
-            Endpoint sameMemberClient = shard.createEndpoint(shard.authorities.get(1).issueClient(8));
-            Endpoint otherMemberClient = shard.createEndpoint(shard.authorities.get(2).issueClient(8));
+            Endpoint sameMemberClient =
+                    shard.createEndpoint(shard.authorities.get(1).issueClient(8));
+            Endpoint otherMemberClient =
+                    shard.createEndpoint(shard.authorities.get(2).issueClient(8));
             for (int i = 0; i < maxCount; i++) {
                 client.connect(0, 0, clientHandler).get();
             }
 
-            assertThatThrownBy(() -> sameMemberClient.connect(0, 0, clientHandler).get())
+            assertThatThrownBy(
+                            () -> sameMemberClient.connect(0, 0, clientHandler).get())
                     .hasCauseExactlyInstanceOf(IOException.class)
                     .hasMessageContaining("limit of " + maxCount + " connections");
-            assertThat(otherMemberClient.connect(0, 0, clientHandler).get().isOpen()).isTrue();
+            assertThat(otherMemberClient.connect(0, 0, clientHandler).get().isOpen())
+                    .isTrue();
             client.close();
             waitUntil("the connections close", () -> serverHandler.closeReasons.size() == maxCount);
-            assertThat(sameMemberClient.connect(0, 0, clientHandler).get().isOpen()).isTrue();
+            assertThat(sameMemberClient.connect(0, 0, clientHandler).get().isOpen())
+                    .isTrue();
         }
     }
 
