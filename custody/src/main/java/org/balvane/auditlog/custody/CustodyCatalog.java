@@ -24,6 +24,7 @@ import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.balvane.auditlog.format.merkle.MerkleHashes;
 import org.balvane.auditlog.format.merkle.RangeProof;
 import org.balvane.auditlog.storage.Disk;
+import org.balvane.auditlog.storage.LruCache;
 import org.balvane.auditlog.storage.ReadableFile;
 
 /**
@@ -34,10 +35,15 @@ import org.balvane.auditlog.storage.ReadableFile;
 final class CustodyCatalog {
     private static final int ROW_BYTES = Custody.LENGTH + Hash.LENGTH + Integer.BYTES;
 
+    /** A search for a leaf or a time is a search of searches, which share most of their rows. */
+    private static final int CACHED_ROW_COUNT = 1024;
+
     private final Disk disk;
     private final Path path;
     private final AtomicLong firstDamagedRow = new AtomicLong(Long.MAX_VALUE);
     private volatile RangeSeries series = RangeSeries.EMPTY;
+
+    private volatile LruCache<Long, Custody> searchedRows = new LruCache<>(CACHED_ROW_COUNT);
 
     private record Row(Custody custody, Hash subtreeRoot) {}
 
@@ -59,17 +65,19 @@ final class CustodyCatalog {
 
     /** Returns the statement of the range that holds the certified {@code height}. */
     Custody findByHeight(long height) throws IOException {
+        LruCache<Long, Custody> rows = searchedRows;
         long low = 0;
         long high = series.getCount() - 1;
         while (low < high) {
             long middle = (low + high) >>> 1;
-            if (read(middle).range().lastHeight() >= height) {
+            if (rows.get(middle, () -> read(middle)).range().lastHeight() >= height) {
                 high = middle;
             } else {
                 low = middle + 1;
             }
         }
-        Custody custody = read(low);
+        long number = low;
+        Custody custody = rows.get(number, () -> read(number));
         FormatException.checkRange(
                 "the height's distance from the end of " + custody.range(),
                 custody.range().lastHeight() - height,
@@ -125,6 +133,7 @@ final class CustodyCatalog {
             firstDamagedRow.set(Long.MAX_VALUE);
             try {
                 series = readSeries(count);
+                searchedRows = new LruCache<>(CACHED_ROW_COUNT);
                 return;
             } catch (FormatException _) {
                 // The prefix before the damaged row is tried next.

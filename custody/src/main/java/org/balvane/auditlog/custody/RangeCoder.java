@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Validation;
@@ -18,14 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes this node's file of a range, from its own copy of the log or from other members' fragments. Not thread-safe. */
 final class RangeCoder {
-    /** Over twice the peak rate of a shard. */
+    /** For repairs and backlogs: over twice the peak rate of a shard. */
     private static final int BYTES_PER_SECOND = 32 << 20;
+
+    /** For a range that is coded on time. All members code it at once, so a burst would delay a quorum. */
+    private static final int MIN_BYTES_PER_SECOND = 8 << 20;
+
+    /** A range is coded this much faster than it was written, which leaves time for its certificate. */
+    private static final double MIN_SPEEDUP = 1.25;
 
     private final LogHistory history;
     private final RangeStore store;
     private final PeerSource peers;
     private final AssistedRepair assistedRepair;
-    private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
+    private Pacer pacer = new Pacer(BYTES_PER_SECOND);
 
     /** The state after the last range that was coded from the log. */
     private @Nullable LedgerState replayed;
@@ -48,6 +56,11 @@ final class RangeCoder {
             runs.add(history.readHeaders(
                     height, (int) Math.min(LogHistory.TARGET_RANGE_BLOCK_COUNT, lastHeight - height + 1)));
         }
+        List<BlockHeader> headers = runs.stream()
+                .flatMap(run -> run.getHeaders().stream())
+                .limit(lastHeight - firstHeight + 1)
+                .toList();
+        pacer = new Pacer(chooseRate(state.getHeader(), headers, newest));
         try (RangeWriter writer = createWriter(target, RangeStart.of(state))) {
             for (long height = firstHeight; height <= lastHeight; height++) {
                 Block block = readOwnBlock(height);
@@ -80,8 +93,24 @@ final class RangeCoder {
         }
     }
 
+    private static long chooseRate(BlockHeader parent, List<BlockHeader> headers, LedgerState newest) {
+        HistoryPolicy policy = HistoryPolicy.find(newest.getConfigurations().getNewest());
+        long endMillis = headers.getLast().summary().timeMillis();
+        long durationMillis =
+                Math.max(LedgerState.WINDOW_MILLIS, endMillis - parent.summary().timeMillis());
+        // The first range has the log time 0 before it.
+        boolean isOnTime = policy != null
+                && parent.summary().timeMillis() > 0
+                && !policy.isDue(
+                        endMillis + durationMillis, newest.getHeader().summary().timeMillis());
+        long byteCount = headers.stream().mapToLong(RangeBlocks::getCodedLength).sum();
+        return Math.max(isOnTime ? MIN_BYTES_PER_SECOND : BYTES_PER_SECOND, (long)
+                (MIN_SPEEDUP * byteCount * 1000 / durationMillis));
+    }
+
     private Custody restoreFromPeers(RangeWriter.Target target, Custody custody, LedgerState newest)
             throws IOException, VerificationException, InterruptedException {
+        pacer = new Pacer(BYTES_PER_SECOND);
         RangeHeaders headers = peers.fetchHeaders(custody.range(), newest);
         if (assistedRepair.tryWriteFile(
                 custody,
