@@ -9,10 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedRange;
@@ -32,7 +29,6 @@ import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.storage.SegmentReader;
 import org.balvane.auditlog.storage.StoredBlock;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,7 +125,7 @@ class CodedHistoryTest {
         Bytes expected = Bytes.wrap(Files.readAllBytes(getRangeFile(0, 1))).slice(0, 20_000);
         shard.stopNode(1);
         for (int liar : List.of(2, 3)) {
-            shard.getNode(liar).lie = createLie(lie);
+            shard.getNode(liar).lie = Lies.createLie(lie);
         }
         TestNode wiped = shard.wipeNode(0);
         wiped.log.getMaintenance().findGaps();
@@ -187,7 +183,7 @@ class CodedHistoryTest {
     void tooFewFragmentsGiveARefusal() throws Exception {
         codeHistory();
         for (int member = 2; member < 7; member++) {
-            shard.getNode(member).lie = createLie("alter");
+            shard.getNode(member).lie = Lies.createLie("alter");
         }
 
         assertThatThrownBy(() -> shard.getNode(0).log.getHistory().readBlock(5))
@@ -250,7 +246,7 @@ class CodedHistoryTest {
         shard.appendWindows(6);
         node.storeBlocks();
         for (int member = 1; member < 6; member++) {
-            shard.getNode(member).lie = createLie("deny");
+            shard.getNode(member).lie = Lies.createLie("deny");
         }
         assertThat(node.runStep()).isTrue();
 
@@ -374,24 +370,6 @@ class CodedHistoryTest {
 
     private Path getRangeFile(int member, long number) {
         return CodedLayout.of(shard.getDirectory(member)).getRangeFile(number);
-    }
-
-    private static Function<Bytes, @Nullable Bytes> createLie(String name) {
-        Random random = new Random(1);
-        AtomicReference<Bytes> previous = new AtomicReference<>(Bytes.EMPTY);
-        return body -> switch (name) {
-            case "alter" -> {
-                byte[] altered = body.toByteArray();
-                if (altered.length > 0) {
-                    altered[random.nextInt(altered.length)] ^= 1;
-                }
-                yield Bytes.wrap(altered);
-            }
-            case "truncate" -> body.slice(0, body.length() / 2);
-            case "deny" -> Bytes.EMPTY;
-            case "replay" -> previous.getAndSet(body);
-            default -> null;
-        };
     }
 
     private static void flipBit(Path file, int offset) throws IOException {
