@@ -36,7 +36,7 @@ import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.checkers.ObjectGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that pulls blocks must not stall a quorum that needs it, nor hold its whole backlog in memory. */
 class PullScenarioTest {
@@ -101,16 +101,16 @@ class PullScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void nodesStuckAtOneRootDoNotAskEachOtherForASnapshot(int seed) {
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void nodesStuckAtOneRootDoNotAskEachOtherForASnapshot(int seed, boolean usesEscrow) {
         Settings settings = new Settings(seed, 16);
         settings.network = NetworkProfile.WAN;
         settings.bundleIntervalMillis = 60;
         settings.retainedBlockCount = 8;
-        Scenario scenario = Scenario.startWithoutEscrow(settings);
+        Scenario scenario = Scenario.start(settings, usesEscrow);
         MemberSet stuck = scenario.getFollowers(5);
         // They commit a few blocks above their root, but get no checkpoint for them.
-        scenario.network.setFilter((_, recipient, message) -> switch (message) {
+        scenario.filterSignatures((_, recipient, message) -> switch (message) {
             case CheckpointVote _, RangeMessage _ -> !stuck.contains(recipient);
             default -> true;
         });

@@ -45,6 +45,7 @@ import org.balvane.auditlog.ledger.LeaderRing;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs that the simulator found; journal/simulator.md describes them. */
@@ -282,13 +283,14 @@ class RegressionTest {
     }
 
     /** The checker of honest bans fails the run if a node that kept its disk warns of a rollback. */
-    @Test
-    void voteOnAnAbandonedForkIsNoSignOfARollback() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void voteOnAnAbandonedForkIsNoSignOfARollback(boolean usesEscrow) {
         for (int seed = 1; seed <= 8; seed++) {
             Settings settings = new Settings(seed, 4);
             settings.bundleIntervalMillis = 20;
             settings.liars = Scenario.findCandidates(settings, 1, 1);
-            Scenario scenario = Scenario.startWithoutEscrow(settings);
+            Scenario scenario = Scenario.start(settings, usesEscrow);
             long forkHeight = scenario.shard.getNewestHeader().height() + 4;
             // Both forks grow undetected, and no checkpoint passes their first blocks.
             SimulatedNetwork.MessageFilter stopsCheckpoints =
@@ -296,12 +298,12 @@ class RegressionTest {
                             || message instanceof Suspicion
                             || (message instanceof CheckpointVote vote
                                     && vote.checkpoint().height() > forkHeight));
-            scenario.network.setFilter(
+            scenario.filterSignatures(
                     (sender, recipient, message) -> stopsCheckpoints.accepts(sender, recipient, message)
                             && !(message instanceof HeaderRequest || message instanceof RangeMessage));
             scenario.shard.setLies(Set.of(Lie.EQUIVOCATE, Lie.VOTE_FOR_ALL));
             scenario.runFor(300);
-            scenario.network.setFilter(stopsCheckpoints);
+            scenario.filterSignatures(stopsCheckpoints);
             scenario.runFor(400);
 
             for (int follower : scenario.getFollowers(3)) {
@@ -426,17 +428,17 @@ class RegressionTest {
 
     /** Between the root and the pruned block, the node may hold blocks for which it has no checkpoint. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void refusalsOfAPrunedBlockStillCountAfterTheRootMoves(int uncertifiedBlockCount) {
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void refusalsOfAPrunedBlockStillCountAfterTheRootMoves(int uncertifiedBlockCount, boolean usesEscrow) {
         Settings settings = Scenario.createSettings(7);
         settings.retainedBlockCount = 8;
-        Scenario scenario = Scenario.startWithoutEscrow(settings);
+        Scenario scenario = Scenario.start(settings, usesEscrow);
         int follower = scenario.getFollower();
         SimulatedNode node = scenario.shard.getNode(follower);
         long parentHeight = scenario.shard.getNewestHeader().height() + 5;
         long prunedHeight = parentHeight + uncertifiedBlockCount + 1;
         List<Proposal> withheld = new ArrayList<>();
-        scenario.network.setFilter((_, recipient, message) -> {
+        scenario.filterSignatures((_, recipient, message) -> {
             long height = switch (message) {
                 case Proposal proposal -> proposal.header().header().height();
                 case PayloadReply reply -> reply.header().header().height();

@@ -10,13 +10,21 @@ import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.consensus.message.CheckpointVote;
+import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.CommitVote;
+import org.balvane.auditlog.consensus.message.EscrowCommit;
+import org.balvane.auditlog.consensus.message.EscrowedSignature;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.ledger.Standing;
 
@@ -68,9 +76,9 @@ final class Scenario {
         return settings;
     }
 
-    /** Starts a cluster whose commit votes carry no signatures, so that a filter of checkpoint votes keeps a committed block uncertified. */
-    static Scenario startWithoutEscrow(Settings settings) {
-        settings.dropsEscrowPads = true;
+    /** Without escrow, no commit vote carries a signature, as before ledger version 4. */
+    static Scenario start(Settings settings, boolean usesEscrow) {
+        settings.dropsEscrowPads = !usesEscrow;
         return new Scenario(settings);
     }
 
@@ -99,6 +107,22 @@ final class Scenario {
     /** Returns whether {@code message} is a vote that helps to commit a block of {@code term}. */
     static boolean isCommitVote(Message message, long term) {
         return message instanceof CommitVote vote && vote.block().term() == term;
+    }
+
+    /** Sets {@code filter}, and also removes the signature from each commit vote whose plain checkpoint vote it would drop. */
+    void filterSignatures(SimulatedNetwork.MessageFilter filter) {
+        network.setFilter((sender, recipient, message) -> {
+            if (message instanceof EscrowCommit(BlockId block, Bytes _, EscrowedSignature _)) {
+                Checkpoint checkpoint = new Checkpoint(
+                        shard.getNewestHeader().origin(), 0, Hash.ZERO, block.epoch(), block.height(), block.hash());
+                Signature signature = new Signature(Bytes.wrap(new byte[Signature.LENGTH]));
+                if (!filter.accepts(sender, recipient, new CheckpointVote(checkpoint, signature))) {
+                    network.send(shard.getNode(sender), MemberSet.of(recipient), new Commit(block));
+                    return false;
+                }
+            }
+            return filter.accepts(sender, recipient, message);
+        });
     }
 
     long getTimeMillis() {

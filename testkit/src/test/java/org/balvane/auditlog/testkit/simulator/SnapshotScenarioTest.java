@@ -25,6 +25,7 @@ import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a node continues from a snapshot. */
@@ -116,13 +117,13 @@ class SnapshotScenarioTest {
 
     /** The node may be one of the few that have the blocks, and a snapshot would drop them from its history. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void snapshotOfAStoredBlockCommitsThatBlock(boolean hasStoredDescendants) {
-        Scenario scenario = Scenario.startWithoutEscrow(Scenario.createSettings(4));
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void snapshotOfAStoredBlockCommitsThatBlock(boolean hasStoredDescendants, boolean usesEscrow) {
+        Scenario scenario = Scenario.start(Scenario.createSettings(4), usesEscrow);
         SimulatedNode node = scenario.shard.getNode(scenario.getFollower());
         AtomicBoolean isSnapshotSent = new AtomicBoolean();
         AtomicBoolean isShardStalled = new AtomicBoolean();
-        scenario.network.setFilter((_, recipient, message) -> {
+        scenario.filterSignatures((_, recipient, message) -> {
             if (message instanceof SnapshotReply) {
                 isSnapshotSent.set(true);
             }

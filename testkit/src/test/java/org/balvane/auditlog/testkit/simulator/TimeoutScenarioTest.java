@@ -13,6 +13,7 @@ import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timeouts must be short for a candidate that can be faulty, and long for a slow quorum (journal/bare-quorum.md). */
 class TimeoutScenarioTest {
@@ -73,13 +74,14 @@ class TimeoutScenarioTest {
                 .isLessThan(5000);
     }
 
-    @Test
-    void lateCheckpointOfAnEarlierTermDoesNotExpireARunningTimeout() {
-        Scenario scenario = Scenario.startWithoutEscrow(Scenario.createSettings(4));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateCheckpointOfAnEarlierTermDoesNotExpireARunningTimeout(boolean usesEscrow) {
+        Scenario scenario = Scenario.start(Scenario.createSettings(4), usesEscrow);
         int informed = scenario.shard.getLeader();
         int observer = scenario.getFollower();
         // Only one node learns of the checkpoints of term 2, and no later block is checkpointed.
-        scenario.network.setFilter((sender, recipient, message) -> !(message instanceof RangeMessage
+        scenario.filterSignatures((sender, recipient, message) -> !(message instanceof RangeMessage
                         && sender == informed)
                 && (message instanceof CheckpointVote
                         ? recipient == informed || scenario.getStatus(sender).term() == 1
@@ -89,7 +91,7 @@ class TimeoutScenarioTest {
                 && scenario.getStatus(observer).leader() >= 0);
         scenario.runFor(1600);
 
-        scenario.network.setFilter(
+        scenario.filterSignatures(
                 (_, _, message) -> !(message instanceof CheckpointVote || isCommitVoteAfterTerm2(message)));
         scenario.waitUntil(() -> scenario.shard
                         .getNode(observer)

@@ -23,12 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cases in which a plausible variant of the voting and election rules loses an entry or stalls. */
 class VotingTrapTest {
-    @Test
-    void blockCommittedByOneNodeSurvivesTheLeaderChange() {
-        Scenario scenario = Scenario.startWithoutEscrow(Scenario.createSettings(4));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blockCommittedByOneNodeSurvivesTheLeaderChange(boolean usesEscrow) {
+        Scenario scenario = Scenario.start(Scenario.createSettings(4), usesEscrow);
         int leader = scenario.shard.getLeader();
         long height = scenario.shard.getNewestHeader().height();
-        scenario.network.setFilter((sender, recipient, message) -> switch (message) {
+        scenario.filterSignatures((sender, recipient, message) -> switch (message) {
             case CheckpointVote _ -> recipient == leader;
             case RangeMessage _ -> false;
             default -> true;
