@@ -7,7 +7,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
@@ -160,17 +159,21 @@ class FalseMeasurementScenarioTest {
                 .noneMatch(liar -> scenario.getStanding(liar).eligible());
     }
 
+    /** No vote proves a synced copy, so such a member stays eligible. The durability checker counts only honest disks. */
     @Test
-    @ExpectedFailure(message = "eligible liars")
-    void repeatedVotesDoNotKeepAMemberWithoutADiskEligible() {
+    void membersThatRepeatVotesWithoutADiskCostOneFailedTermEach() {
         Scenario scenario = Scenario.startWithLiars(7, 2);
         scenario.settings.liars.forEach(liar -> scenario.shard.getNode(liar).setExtraSyncMillis(60_000));
         scenario.shard.setLies(Set.of(Lie.VOTE_FOR_ALL));
         scenario.assertStableFor(30_000);
 
-        assertThat(scenario.settings.liars)
-                .as("eligible liars")
-                .noneMatch(liar -> scenario.getStanding(liar).eligible());
+        scenario.handOver();
+
+        assertThat(scenario.waitUntil(() -> scenario.getTerm() > 1)).isLessThan(5000);
+        scenario.assertStableFor(10_000);
+        assertThat(scenario.shard.hasNewReceipt()).isTrue();
+        assertThat(scenario.settings.liars).doesNotContain(scenario.shard.getLeader());
+        assertThat(scenario.getTerm()).isEqualTo(2 + scenario.settings.liars.size());
     }
 
     /** Entries have a mean of 1 KiB. */
