@@ -75,6 +75,9 @@ final class SimulatedStore implements ReplicaStore {
                         () -> node + " has two vote state writes outstanding, or one of " + voteState.length()
                                 + " bytes");
         unsyncedVoteState = voteState;
+        if (settings.resources != null) {
+            node.getShard().getSimulation().getResources().recordOperations("vote-writes", 1);
+        }
         scheduleCompletion(drawSyncMillis(), () -> {
             image.writeVoteState(voteState);
             unsyncedVoteState = null;

@@ -62,6 +62,10 @@ public final class Simulation {
         return random;
     }
 
+    public long getVerifiedSignatureCount() {
+        return consortium.getVerifiedSignatureCount();
+    }
+
     public Consortium getConsortium() {
         return consortium;
     }

@@ -115,6 +115,9 @@ public final class DatagramModel {
         int parityCount = protection.computeParityCount(data.packetCount(), path.getLossRate());
         PacketTrain train = data.withPacketCount(data.packetCount() + parityCount);
         recordWireBytes((double) train.getWireBytes());
+        route.model.recordOperations("batches", 1);
+        route.model.recordOperations("packets", train.packetCount());
+        route.model.recordOperations("messages", pendingMessages.size());
         transmitBatch(new Batch(++sentBatchCount, data.packetCount(), received, pendingMessages, false), train);
         if (pendingLength > 0) {
             int batchLength = DatagramSession.BATCH_OVERHEAD + pendingLength;

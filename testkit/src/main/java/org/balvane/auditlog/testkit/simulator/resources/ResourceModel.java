@@ -23,6 +23,7 @@ public final class ResourceModel {
     private final List<LinkQueue> uplinks;
     private final List<LinkQueue> downlinks;
     private final Map<String, DoubleAdder> wireBytesByType = new HashMap<>();
+    private final Map<String, Double> operationCountsByType = new TreeMap<>();
     private final Counters counters = new Counters();
 
     public ResourceModel(ResourceProfile profile, int memberCount, EventLoop loop, RandomGenerator random) {
@@ -53,6 +54,15 @@ public final class ResourceModel {
         Map<String, Double> totals = new TreeMap<>();
         wireBytesByType.forEach((type, bytes) -> totals.put(type, bytes.sum()));
         return totals;
+    }
+
+    /** Returns how often all nodes together have done the operations that {@link #recordOperations} names. */
+    public Map<String, Double> getOperationCountsByType() {
+        return new TreeMap<>(operationCountsByType);
+    }
+
+    public void recordOperations(String type, int count) {
+        operationCountsByType.merge(type, (double) count, Double::sum);
     }
 
     /** Sets the rate of both directions, in Mbit/s. */

@@ -87,7 +87,8 @@ record SweepResult(
             default -> "";
         };
         return ("%s %s | offered=%.0f throughput=%.0f capacity=%.0f ratio=%.2f elections=%d handovers=%d p50/p99=%s"
-                        + " light=%s drops=%d drain=%s recovery=%s cores=%.2f%s transport=%.2f/%.2f busiest=%.2f sent=%s")
+                        + " light=%s drops=%d drain=%s recovery=%s cores=%.2f%s transport=%.2f/%.2f busiest=%.2f sent=%s"
+                        + " blocks=%.1f per-block=%s")
                 .formatted(
                         failures.isEmpty() ? "PASS" : "FAIL(" + String.join(",", failures) + ")",
                         plan.parameters(),
@@ -107,7 +108,9 @@ record SweepResult(
                         transportBytes.get(transportBytes.size() / 2) / entryBytes,
                         transportBytes.getLast() / entryBytes,
                         Collections.max(measured.uplinkBytesByMember()) / entryBytes,
-                        measured.formatWireBytes(entryBytes * plan.parameters().memberCount(), "%.2f"));
+                        measured.formatWireBytes(entryBytes * plan.parameters().memberCount(), "%.2f"),
+                        (double) measured.blockCount() / plan.options().measuredSeconds,
+                        measured.formatOperationsPerBlock(plan.parameters().memberCount()));
     }
 
     private double getMeasuredMillis() {

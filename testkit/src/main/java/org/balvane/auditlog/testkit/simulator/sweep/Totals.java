@@ -28,6 +28,7 @@ record Totals(
         List<Long> transportBytesByMember,
         long blockCount,
         Map<String, Double> wireBytesByType,
+        Map<String, Double> operationCountsByType,
         long droppedPacketCount,
         long fallbackCount,
         double eventLoopMillis,
@@ -37,6 +38,8 @@ record Totals(
 
     static Totals read(Simulation simulation, Recorder recorder, List<CompetingFlow> flows) {
         ResourceModel resources = simulation.getResources();
+        Map<String, Double> operationCounts = resources.getOperationCountsByType();
+        operationCounts.put("signature-checks", (double) simulation.getVerifiedSignatureCount());
         return new Totals(
                 recorder.getReceiptCountsByShard(),
                 resources.getUplinks().stream().map(LinkQueue::getAcceptedBytes).toList(),
@@ -47,6 +50,7 @@ record Totals(
                         .mapToLong(shard -> shard.getNewestHeader().height())
                         .sum(),
                 resources.getWireBytesByType(),
+                operationCounts,
                 Stream.concat(resources.getUplinks().stream(), resources.getDownlinks().stream())
                         .mapToLong(LinkQueue::getDroppedPacketCount)
                         .sum(),
@@ -60,14 +64,13 @@ record Totals(
     }
 
     Totals subtract(Totals earlier) {
-        Map<String, Double> wireBytes = new TreeMap<>(wireBytesByType);
-        earlier.wireBytesByType.forEach((type, bytes) -> wireBytes.merge(type, -bytes, Double::sum));
         return new Totals(
                 subtractElements(receiptCountsByShard, earlier.receiptCountsByShard),
                 subtractElements(uplinkBytesByMember, earlier.uplinkBytesByMember),
                 subtractElements(transportBytesByMember, earlier.transportBytesByMember),
                 blockCount - earlier.blockCount,
-                wireBytes,
+                subtractValues(wireBytesByType, earlier.wireBytesByType),
+                subtractValues(operationCountsByType, earlier.operationCountsByType),
                 droppedPacketCount - earlier.droppedPacketCount,
                 fallbackCount - earlier.fallbackCount,
                 eventLoopMillis - earlier.eventLoopMillis,
@@ -93,6 +96,20 @@ record Totals(
                 .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
                 .map(entry -> entry.getKey() + ":" + numberFormat.formatted(entry.getValue() / unitBytes))
                 .collect(Collectors.joining(",", numberFormat.formatted(totalBytes / unitBytes) + "(", ")"));
+    }
+
+    /** Returns the operations of the mean node for each block. */
+    String formatOperationsPerBlock(int memberCount) {
+        return operationCountsByType.entrySet().stream()
+                .map(entry ->
+                        "%s:%.1f".formatted(entry.getKey(), entry.getValue() / memberCount / Math.max(1, blockCount)))
+                .collect(Collectors.joining(","));
+    }
+
+    private static Map<String, Double> subtractValues(Map<String, Double> later, Map<String, Double> earlier) {
+        Map<String, Double> differences = new TreeMap<>(later);
+        earlier.forEach((type, value) -> differences.merge(type, -value, Double::sum));
+        return differences;
     }
 
     private static List<Long> subtractElements(List<Long> later, List<Long> earlier) {
