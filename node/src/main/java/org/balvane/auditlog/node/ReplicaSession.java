@@ -400,6 +400,7 @@ final class ReplicaSession implements AutoCloseable {
             restartOrder.onCheckpoint(state);
             service.onCheckpoint(blocks, certified);
             custody.onCheckpoint(state);
+            lookupIndex.offerBlocks(blocks);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
             dispatcher
                     .getMesh()

@@ -17,7 +17,10 @@ import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.Pacer;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the missing runs, the newest first, as a node also fills its gaps: from its own blocks, or else from other nodes. Not thread-safe. */
+/**
+ * Builds runs from the blocks that the node commits. It adds the missing ones newest first, as a node also fills its gaps: from its
+ * log, or else from other nodes. Not thread-safe.
+ */
 final class LogIndexer {
     static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
@@ -36,11 +39,30 @@ final class LogIndexer {
     /** A block can span many runs. */
     private @Nullable Block lastBlock;
 
+    /** The run that the last committed block ended in. */
+    private @Nullable RunBuilder head;
+
     LogIndexer(LogHistory history, RunStore store, RunSource peers, LongSupplier nanoClock) {
         this.peers = peers;
         this.history = history;
         this.store = store;
         this.nanoClock = nanoClock;
+    }
+
+    /** Adds the runs that a committed {@code block} completes, except one whose earlier entries were not passed here. */
+    void addBlock(Block block) throws IOException, InterruptedException {
+        long firstIndex = block.getFirstIndex();
+        RunBuilder builder = head != null && head.getNextIndex() == firstIndex
+                ? head
+                : new RunBuilder(RunId.findEnclosing(0, firstIndex + RunId.MIN_ENTRY_COUNT - 1));
+        head = null;
+        for (builder.addBlock(block); builder.isFull(); builder.addBlock(block)) {
+            if (store.findRun(builder.getId()) == null) {
+                store.addRun(builder.getId(), true, builder::writeRun);
+            }
+            builder = new RunBuilder(new RunId(0, builder.getNextIndex()));
+        }
+        head = builder;
     }
 
     /** Returns false if no run after {@code expiredSize} can be built now. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.custody.index;
 
+import org.balvane.auditlog.format.Block;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,13 +24,8 @@ import org.balvane.auditlog.storage.LogHistory;
  * queries block on the disk, and throw {@link HistoryUnavailableException} for a run that it lacks.
  */
 public final class LookupIndex implements AutoCloseable {
-    /** Short enough that the blocks of a new run are still in memory at the peak rate. */
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(80);
-
-    /** The merges above this level take seconds or more, so they have their own thread. */
-    private static final int MAX_SHORT_MERGE_LEVEL = 2;
-
-    private static final int LONG_MERGE_POLL_FACTOR = 12;
+    /** The merges above this level would keep the committed blocks waiting, so they have their own thread. */
+    private static final int MAX_SHORT_MERGE_LEVEL = 1;
 
     /** An answer ends with the item that reaches this length. */
     private static final int TARGET_ANSWER_BYTES = 512 << 10;
@@ -46,11 +42,8 @@ public final class LookupIndex implements AutoCloseable {
     private final RunScrubber scrubber;
     private final LongSupplier expiredSize;
     private final BackgroundLoops loops = new BackgroundLoops();
+    private final BlockFeed feed = new BlockFeed();
 
-    /** The log's length in runs of level 0, and the time, when the short steps last had nothing to do. */
-    private long idleUnitCount = -1;
-
-    private long idleNanos;
     private long deletionNanos;
 
     /** {@code expiredSize} supplies the index below which entries need no run. */
@@ -73,15 +66,20 @@ public final class LookupIndex implements AutoCloseable {
         LogIndexer indexer = createIndexer(peers);
         loops.start("indexer", () -> {
             if (!runShortStep(indexer)) {
-                Thread.sleep(POLL_INTERVAL);
+                feed.waitForRun(IDLE_INTERVAL);
             }
         });
         loops.start("index-merger", () -> {
             if (!runLongStep()) {
                 var _ = scrubNextPages();
-                Thread.sleep(POLL_INTERVAL.multipliedBy(LONG_MERGE_POLL_FACTOR));
+                Thread.sleep(IDLE_INTERVAL);
             }
         });
+    }
+
+    /** Takes newly committed {@code blocks}, which saves reading them from the log. It does not block. */
+    public void offerBlocks(List<Block> blocks) {
+        blocks.forEach(feed::offerBlock);
     }
 
     /** Returns the first of up to {@code maxCount} disjoint runs that overlap the indexes from {@code firstIndex} to before {@code endIndex}. */
@@ -124,21 +122,14 @@ public final class LookupIndex implements AutoCloseable {
 
     /** Returns false if there is nothing to do now. */
     boolean runShortStep(LogIndexer indexer) throws IOException, InterruptedException {
-        long unitCount = history.getTreeSize() / RunId.MIN_ENTRY_COUNT;
-        if (unitCount == idleUnitCount && nanoClock.getAsLong() - idleNanos < IDLE_INTERVAL.toNanos()) {
-            return false;
+        for (Block block = feed.pollBlock(); block != null; block = feed.pollBlock()) {
+            indexer.addBlock(block);
         }
-        idleUnitCount = -1;
         if (nanoClock.getAsLong() - deletionNanos >= IDLE_INTERVAL.toNanos()) {
             deletionNanos = nanoClock.getAsLong();
             store.deleteObsoleteRuns(expiredSize.getAsLong());
         }
-        if (shortMerger.mergeNextRun(1, MAX_SHORT_MERGE_LEVEL) || indexer.buildNextRun(expiredSize.getAsLong())) {
-            return true;
-        }
-        idleUnitCount = unitCount;
-        idleNanos = nanoClock.getAsLong();
-        return false;
+        return shortMerger.mergeNextRun(1, MAX_SHORT_MERGE_LEVEL) || indexer.buildNextRun(expiredSize.getAsLong());
     }
 
     boolean runLongStep() throws IOException, InterruptedException {

@@ -56,6 +56,10 @@ final class RunBuilder {
         this.id = id;
     }
 
+    RunId getId() {
+        return id;
+    }
+
     long getNextIndex() {
         return id.firstIndex() + entryCount;
     }

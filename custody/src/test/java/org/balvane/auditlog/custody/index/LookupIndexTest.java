@@ -192,6 +192,34 @@ final class LookupIndexTest {
     }
 
     @Test
+    void committedBlocksGiveTheSameRunsWithoutReadingTheLog() throws Exception {
+        for (long height = 1; height <= CHAIN.getHeight(); height++) {
+            index.offerBlocks(List.of(CHAIN.getBlock(height)));
+            runSteps();
+        }
+        advanceClock(Duration.ofHours(1));
+        List<RunHeader> followed = index.listRuns(0, ENTRY_COUNT, 100);
+
+        reopenIndex();
+        assertThat(listFiles()).isEmpty();
+        indexAll();
+
+        assertThat(index.listRuns(0, ENTRY_COUNT, 100)).hasSize(4).isEqualTo(followed);
+    }
+
+    @Test
+    void theRunsOfABlockThatWasNotOfferedComeFromTheLog() throws Exception {
+        for (long height = 1; height <= CHAIN.getHeight(); height++) {
+            index.offerBlocks(height % 10 == 0 ? List.of() : List.of(CHAIN.getBlock(height)));
+        }
+        indexAll();
+
+        assertThat(listRuns()).hasSize(4);
+        assertThat(findIndexes(Postings.computePrefix(Bytes.fromUtf8("Patient/busy"))))
+                .isEqualTo(LongStream.range(0, INDEXED_COUNT / 2).map(number -> 2 * number).toArray());
+    }
+
+    @Test
     void childrenAreOfferedAndThenConfirmedForAWhileAfterTheirMerge() throws Exception {
         storeBlocks(CHAIN.getHeight());
         runSteps();
