@@ -1,5 +1,7 @@
 package org.balvane.auditlog.format;
 
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,17 +46,17 @@ public final class Bundle implements Encodable {
         this.entries = entries;
         this.signature = signature;
         this.leafHashes = leafHashes;
-        this.encodedLength = FIXED_LENGTH
-                + (entries instanceof EncodedEntries encoded
-                        ? encoded.getEncoding().length()
-                        : entries.stream().mapToInt(Entry::getEncodedLength).sum());
+        this.encodedLength = FIXED_LENGTH + sumEncodedLengths(entries);
     }
 
     /** Signs {@code entries} as the continuation of the sequence that ends at {@code start}. */
     public static Bundle sign(
             Origin origin, ProducerId producer, ProducerState start, List<Entry> entries, Signer signer) {
         FormatException.checkRange("bundle entry count", entries.size(), 1, Limits.MAX_BLOCK_ENTRY_COUNT);
-        Bytes hashes = LeafChain.computeHashes(producer, start, entries);
+        HashBatch batch = new HashBatch(entries.size(), sumEncodedLengths(entries));
+        LeafChain chain = new LeafChain(producer, start, entries, batch);
+        batch.flush();
+        Bytes hashes = chain.computeHashes();
         Hash lastLeafHash = Hash.readFrom(hashes.array(), hashes.length() - Hash.LENGTH);
         return new Bundle(
                 producer, start, List.copyOf(entries), signer.sign(getSignedMessage(origin, lastLeafHash)), hashes);
@@ -87,19 +89,32 @@ public final class Bundle implements Encodable {
         return new Bundle(
                 ProducerId.readFrom(decoder),
                 ProducerState.readFrom(decoder),
-                EncodedEntries.readFrom(decoder, readEntryCount(decoder), null),
+                EncodedEntries.readFrom(decoder, readEntryCount(decoder)),
                 Signature.readFrom(decoder),
                 null);
     }
 
-    /** Like {@link #readFrom}, but hashes each entry as it reads it, so that a large input leaves memory only once. */
-    static Bundle readAndHash(Decoder decoder) {
-        ProducerId producer = ProducerId.readFrom(decoder);
-        ProducerState start = ProducerState.readFrom(decoder);
-        int entryCount = readEntryCount(decoder);
-        LeafChain chain = new LeafChain(producer, start, entryCount);
-        List<Entry> entries = EncodedEntries.readFrom(decoder, entryCount, chain);
-        return new Bundle(producer, start, entries, Signature.readFrom(decoder), chain.getHashes());
+    /** Computes the leaf hashes that {@code bundles} lack, which is faster than one bundle at a time. */
+    static void hashLeaves(List<Bundle> bundles) {
+        List<Bundle> unhashed = new ArrayList<>();
+        int entryCount = 0;
+        long byteCount = 0;
+        for (Bundle bundle : bundles) {
+            if (bundle.leafHashes == null) {
+                unhashed.add(bundle);
+                entryCount += bundle.entries.size();
+                byteCount += bundle.encodedLength;
+            }
+        }
+        HashBatch batch = new HashBatch(entryCount, byteCount);
+        List<LeafChain> chains = new ArrayList<>();
+        for (Bundle bundle : unhashed) {
+            chains.add(new LeafChain(bundle.producer, bundle.start, bundle.entries, batch));
+        }
+        batch.flush();
+        for (int index = 0; index < chains.size(); index++) {
+            unhashed.get(index).leafHashes = chains.get(index).computeHashes();
+        }
     }
 
     public ProducerId getProducer() {
@@ -129,6 +144,17 @@ public final class Bundle implements Encodable {
         return entries;
     }
 
+    /** Returns the key of each entry. Its loop is short, so the cache misses of a block that has left the cache overlap. */
+    public List<Bytes> listKeys() {
+        Bytes[] keys = new Bytes[entries.size()];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = entries instanceof EncodedEntries encoded
+                    ? encoded.getKey(index)
+                    : entries.get(index).key();
+        }
+        return Arrays.asList(keys);
+    }
+
     public Signature getSignature() {
         return signature;
     }
@@ -144,12 +170,10 @@ public final class Bundle implements Encodable {
 
     /** Returns the leaf hashes of all entries, concatenated. */
     public Bytes getLeafHashes() {
-        Bytes hashes = leafHashes;
-        if (hashes == null) {
-            hashes = LeafChain.computeHashes(producer, start, entries);
-            leafHashes = hashes;
+        if (leafHashes == null) {
+            hashLeaves(List.of(this));
         }
-        return hashes;
+        return Objects.requireNonNull(leafHashes);
     }
 
     /** Appends this bundle's leaves to {@code frontier}. */
@@ -208,9 +232,9 @@ public final class Bundle implements Encodable {
             return true;
         }
         Bytes checkedKey = null;
-        for (Entry entry : entries) {
-            if (!entry.key().equals(checkedKey)) {
-                checkedKey = entry.key();
+        for (Bytes key : listKeys()) {
+            if (!key.equals(checkedKey)) {
+                checkedKey = key;
                 if (Entry.computeShard(checkedKey, shardCount)
                         != committee.origin().shard()) {
                     return false;
@@ -255,6 +279,17 @@ public final class Bundle implements Encodable {
         int entryCount = FormatException.checkRange("entry count", decoder.readU32(), 0, Limits.MAX_BLOCK_ENTRY_COUNT);
         decoder.checkRemaining(entryCount * MIN_ENTRY_LENGTH);
         return entryCount;
+    }
+
+    private static int sumEncodedLengths(List<Entry> entries) {
+        if (entries instanceof EncodedEntries encoded) {
+            return encoded.getEncoding().length();
+        }
+        int length = 0;
+        for (Entry entry : entries) {
+            length += entry.getEncodedLength();
+        }
+        return length;
     }
 
     private Hash getPreviousLeafHash(int entryIndex) {

@@ -2,7 +2,6 @@ package org.balvane.auditlog.format;
 
 import java.util.AbstractList;
 import java.util.RandomAccess;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A list of entries that is a view of its encoding. It holds one offset per entry and creates an {@link Entry} on
@@ -20,17 +19,14 @@ final class EncodedEntries extends AbstractList<Entry> implements RandomAccess {
         this.offsets = offsets;
     }
 
-    /** Reads and validates {@code entryCount} entries, and appends each to {@code chain} unless that is null. */
-    static EncodedEntries readFrom(Decoder decoder, int entryCount, @Nullable LeafChain chain) {
+    /** Reads and validates {@code entryCount} entries. */
+    static EncodedEntries readFrom(Decoder decoder, int entryCount) {
         int startPosition = decoder.getPosition();
         int[] offsets = new int[entryCount];
         for (int index = 0; index < entryCount; index++) {
 
             offsets[index] = decoder.getPosition() - startPosition;
-            Entry entry = Entry.readFrom(decoder);
-            if (chain != null) {
-                chain.append(entry);
-            }
+            var _ = Entry.readFrom(decoder);
         }
         return new EncodedEntries(decoder.sliceFrom(startPosition), offsets);
     }
@@ -40,14 +36,17 @@ final class EncodedEntries extends AbstractList<Entry> implements RandomAccess {
         return encoded;
     }
 
+    Bytes getKey(int index) {
+        int offset = encoded.offset() + offsets[index];
+        return Bytes.wrap(encoded.array(), offset + Short.BYTES, (short) BigEndian.SHORT.get(encoded.array(), offset));
+    }
+
     @Override
     public Entry get(int index) {
-        byte[] array = encoded.array();
-        int keyOffset = encoded.offset() + offsets[index] + Short.BYTES;
-        int keyLength = (short) BigEndian.SHORT.get(array, keyOffset - Short.BYTES);
-        int dataOffset = keyOffset + keyLength + Integer.BYTES;
-        int dataLength = (int) BigEndian.INT.get(array, dataOffset - Integer.BYTES);
-        return new Entry(Bytes.wrap(array, keyOffset, keyLength), Bytes.wrap(array, dataOffset, dataLength));
+        Bytes key = getKey(index);
+        int dataOffset = key.offset() + key.length() + Integer.BYTES;
+        int endOffset = encoded.offset() + (index + 1 < offsets.length ? offsets[index + 1] : encoded.length());
+        return new Entry(key, Bytes.wrap(encoded.array(), dataOffset, endOffset - dataOffset));
     }
 
     @Override

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.format;
 
 import java.util.List;
-import java.util.function.Function;
 
 /** The content of a block. Records apply first, in order; then each bundle's entries become leaves, in order. */
 public record Payload(List<ControlRecord> records, List<Bundle> bundles) implements Encodable {
@@ -16,21 +15,12 @@ public record Payload(List<ControlRecord> records, List<Bundle> bundles) impleme
     }
 
     public static Payload readFrom(Decoder decoder) {
-        return readFrom(decoder, Bundle::readFrom);
-    }
-
-    /** Like {@link #readFrom}, and faster for a caller that needs the leaf hashes of all bundles. */
-    public static Payload readAndHash(Decoder decoder) {
-        return readFrom(decoder, Bundle::readAndHash);
-    }
-
-    private static Payload readFrom(Decoder decoder, Function<Decoder, Bundle> bundleReader) {
         // Checked after each bundle: 8 MiB of tiny entries would otherwise parse into 15 times as much heap.
         int[] entryCount = {0};
         return new Payload(
                 decoder.readList("control record", Limits.MAX_BLOCK_RECORD_COUNT, ControlRecord.CODEC::readFrom),
                 decoder.readList("bundle", Limits.MAX_BLOCK_BUNDLE_COUNT, input -> {
-                    Bundle bundle = bundleReader.apply(input);
+                    Bundle bundle = Bundle.readFrom(input);
                     entryCount[0] += bundle.getEntries().size();
                     FormatException.checkRange("block entry count", entryCount[0], 0, Limits.MAX_BLOCK_ENTRY_COUNT);
                     return bundle;
@@ -38,7 +28,11 @@ public record Payload(List<ControlRecord> records, List<Bundle> bundles) impleme
     }
 
     public int getEntryCount() {
-        return bundles.stream().mapToInt(bundle -> bundle.getEntries().size()).sum();
+        int entryCount = 0;
+        for (Bundle bundle : bundles) {
+            entryCount += bundle.getEntries().size();
+        }
+        return entryCount;
     }
 
     /** Returns the heap that this payload occupies together with its encoding of {@code encodedLength} bytes. */
@@ -57,6 +51,7 @@ public record Payload(List<ControlRecord> records, List<Bundle> bundles) impleme
      * of the bundle, and its signature; so the entries are hashed once, for their leaves.
      */
     public Hash computeHash() {
+        Bundle.hashLeaves(bundles);
         Encoder encoder = writeRecords(Domain.PAYLOAD.createEncoder()).writeU32(bundles.size());
         for (Bundle bundle : bundles) {
             encoder.writeU32(bundle.getEntries().size())

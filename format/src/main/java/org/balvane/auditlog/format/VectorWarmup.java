@@ -1,5 +1,6 @@
 package org.balvane.auditlog.format;
 
+import jdk.incubator.vector.IntVector;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import jdk.incubator.vector.ByteVector;
@@ -53,6 +54,7 @@ public final class VectorWarmup {
         // Loading another vector type deoptimizes a compiled kernel, so all load before any kernel is compiled.
         var _ = ByteVector.zero(ByteVector.SPECIES_PREFERRED);
         var _ = DoubleVector.zero(DoubleVector.SPECIES_PREFERRED);
+        var _ = IntVector.zero(IntVector.SPECIES_PREFERRED);
         var _ = LongVector.zero(LongVector.SPECIES_PREFERRED);
         long startNanos = System.nanoTime();
         long fastestScalarNanos = Long.MAX_VALUE;

@@ -31,10 +31,10 @@ class BundleTest {
     }
 
     @Test
-    void hashingWhileReadingGivesTheHashOfEachLeaf() {
+    void aParsedBundleHasTheHashOfEachLeaf() {
         Bundle bundle = sign(sign(ProducerState.INITIAL, "first").getEnd(), "0123456789abcdefghij".split("(?<=.)"));
 
-        Bundle read = Decoder.decode(bundle.encode(), Bundle::readAndHash);
+        Bundle read = Decoder.decode(bundle.encode(), Bundle::readFrom);
 
         assertThat(read).isEqualTo(bundle);
         assertThat(read.getLeafHashes().length()).isEqualTo(20 * Hash.LENGTH);
@@ -68,7 +68,7 @@ class BundleTest {
                 .writeU32(Limits.MAX_BLOCK_ENTRY_COUNT)
                 .toBytes();
 
-        assertThatThrownBy(() -> Decoder.decode(input, Bundle::readAndHash))
+        assertThatThrownBy(() -> Decoder.decode(input, Bundle::readFrom))
                 .isInstanceOf(FormatException.class)
                 .hasMessageContaining("expected " + 7 * Limits.MAX_BLOCK_ENTRY_COUNT + " more bytes");
     }

@@ -59,8 +59,8 @@ final class IndexBuilder {
             bundles.add(bundle.getFirstSequence());
             bundles.add(frontier.size());
             bundles.add(bundle.getEntries().size());
-            for (Entry entry : bundle.getEntries()) {
-                keys.add(IndexTable.createPosting(entry.key(), keys.getAddedCount()));
+            for (Bytes key : bundle.listKeys()) {
+                keys.add(IndexTable.createPosting(key, keys.getAddedCount()));
             }
             Bytes leafHashes = bundle.getLeafHashes();
             for (int position = 0; position < leafHashes.length(); position += Hash.LENGTH) {

@@ -65,7 +65,7 @@ final class ChunkSet {
     /** Returns the block if {@code payload} is well-formed and matches {@code header}. */
     static @Nullable Block parseBlock(SignedHeader header, Bytes payload) {
         try {
-            Block block = new Block(header, Decoder.decode(payload, Payload::readAndHash), payload);
+            Block block = Block.parse(header, payload);
             return block.isPayloadIntact() ? block : null;
         } catch (FormatException e) {
             return null;
