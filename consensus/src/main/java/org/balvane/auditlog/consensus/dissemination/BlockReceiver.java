@@ -81,6 +81,7 @@ public final class BlockReceiver implements BlockTree.Observer {
         this.relayBudget = relayBudget;
     }
 
+    /** Copies what it keeps of the data of {@code chunk}, which is valid only during the call. */
     public void onChunk(int sender, Chunk chunk) {
         HeaderRegistry.Registration registration = registerProposal(sender, chunk.header());
         // The chunk count and indexes of another epoch are those of its voters.
@@ -108,15 +109,14 @@ public final class BlockReceiver implements BlockTree.Observer {
             return;
         }
         PendingBlock block = admit(registration);
-        // Only the registered signature is verified, and a recipient mutes the relay of an invalid one.
-        Chunk relayed = new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data());
         if (isSubstituted) {
             if (block != null && isFromLeader) {
                 chunkStates.get(block).substitutes = MemberSet.of(context.self);
-                context.send(getFollowersWithout(header), relayed);
+                context.send(getFollowersWithout(header), copyForRelay(registration, chunk));
             }
         } else if (isFromLeader && !registration.relayed) {
             registration.relayed = true;
+            Chunk relayed = copyForRelay(registration, chunk);
             context.send(relayBudget.selectRecipients(getFollowersWithout(header), header), relayed);
             if (block != null) {
                 chunkStates.get(block).recordSent(List.of(relayed), uplink);
@@ -209,6 +209,11 @@ public final class BlockReceiver implements BlockTree.Observer {
             }
         }
         return recipients;
+    }
+
+    /** Only the registered signature is verified, and a recipient mutes the relay of an invalid one. */
+    private static Chunk copyForRelay(HeaderRegistry.Registration registration, Chunk chunk) {
+        return new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data().copy());
     }
 
     /** Returns the recipients that follow the leader of {@code header} and do not claim to hold its block. */
@@ -328,7 +333,7 @@ public final class BlockReceiver implements BlockTree.Observer {
         if (chunks == null || block.isBusy() || block.isRemoved() || chunks.getMissingCount() > 0) {
             return;
         }
-        tree.compute(block, chunks.createDecodeTask(), outcome -> {
+        tree.compute(block, chunks::decode, outcome -> {
             if (block.isRemoved()) {
                 return;
             }

@@ -3,15 +3,12 @@ package org.balvane.auditlog.consensus.dissemination;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.VerificationException;
@@ -23,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The chunks of one block that have arrived. They are decoded without checking their Merkle paths, since the payload
  * hash checks the result; that saves one hash pass over every byte. Paths are checked only to assign blame.
+ * The set copies the data that it keeps. Only {@link #decode} may run on another thread.
  */
 final class ChunkSet {
     /** {@code proof} is null for a pulled data chunk. */
@@ -49,7 +47,7 @@ final class ChunkSet {
     private final int chunkCount;
     private final Map<Integer, Piece> pieces = new TreeMap<>();
 
-    /** Takes each data chunk on arrival, while it is in the cache. Null once a decode task owns it. */
+    /** Takes each data chunk on arrival, while it is in the cache. Null once a decode task has started. */
     private byte @Nullable [] buffer;
 
     ChunkSet(SignedHeader header, int chunkCount) {
@@ -72,11 +70,11 @@ final class ChunkSet {
         }
     }
 
-    void add(Piece piece) {
-        pieces.computeIfAbsent(piece.index(), _ -> moveToBuffer(piece));
+    synchronized void add(Piece piece) {
+        pieces.computeIfAbsent(piece.index(), _ -> copyPiece(piece));
     }
 
-    void remove(Piece piece) {
+    synchronized void remove(Piece piece) {
         pieces.remove(piece.index());
     }
 
@@ -92,26 +90,27 @@ final class ChunkSet {
                 .toArray());
     }
 
-    /** Returns a task that decodes the present chunks. */
-    Supplier<Outcome> createDecodeTask() {
-        List<Piece> inputs = List.copyOf(pieces.values());
-        byte[] filledBuffer = buffer;
-        buffer = null;
-        return () -> {
-            PayloadDescriptor descriptor = header.header().payload();
-            @Nullable Bytes[] chunks = new Bytes[chunkCount];
-            inputs.forEach(piece -> chunks[piece.index()] = piece.data());
-            byte[] output = filledBuffer != null ? filledBuffer : createBuffer();
-            Block block = parseBlock(
-                    header, ReedSolomon.decodeInto(chunks, descriptor.dataChunkCount(), descriptor.length(), output));
-            return new Outcome(
-                    block,
-                    block != null
-                            ? List.of()
-                            : inputs.stream()
-                                    .filter(piece -> !piece.isProven(descriptor, chunkCount))
-                                    .toList());
-        };
+    /** Decodes the chunks that are present when it starts. Each data chunk that arrived while it was queued saves a row. */
+    Outcome decode() {
+        List<Piece> inputs;
+        byte[] output;
+        synchronized (this) {
+            inputs = List.copyOf(pieces.values());
+            output = buffer != null ? buffer : createBuffer();
+            buffer = null;
+        }
+        PayloadDescriptor descriptor = header.header().payload();
+        @Nullable Bytes[] chunks = new Bytes[chunkCount];
+        inputs.forEach(piece -> chunks[piece.index()] = piece.data());
+        Block block =
+                parseBlock(header, ReedSolomon.decodeInto(chunks, descriptor.dataChunkCount(), descriptor.length(), output));
+        return new Outcome(
+                block,
+                block != null
+                        ? List.of()
+                        : inputs.stream()
+                                .filter(piece -> !piece.isProven(descriptor, chunkCount))
+                                .toList());
     }
 
     boolean contains(int index) {
@@ -127,11 +126,11 @@ final class ChunkSet {
         return ReedSolomon.createBuffer(descriptor.length(), descriptor.dataChunkCount());
     }
 
-    private Piece moveToBuffer(Piece piece) {
-        if (buffer == null || piece.index() >= header.header().payload().dataChunkCount()) {
-            return piece;
-        }
+    private Piece copyPiece(Piece piece) {
         Bytes data = piece.data();
+        if (buffer == null || piece.index() >= header.header().payload().dataChunkCount()) {
+            return new Piece(piece.sender(), piece.index(), data.copy(), piece.proof());
+        }
         Bytes target = Bytes.wrap(buffer, piece.index() * data.length(), data.length());
         System.arraycopy(data.array(), data.offset(), buffer, target.offset(), data.length());
         return new Piece(piece.sender(), piece.index(), target, piece.proof());

@@ -38,15 +38,19 @@ public final class EarlyBlocks {
     }
 
     public void onChunk(int sender, Chunk chunk) {
-        deliver(sender, chunk.header().header(), chunk.data().length(), () -> receiver.onChunk(sender, chunk));
+        if (tryReserve(sender, chunk.header().header(), chunk.data().length())) {
+            Chunk copy = new Chunk(chunk.header(), chunk.index(), chunk.proof(), chunk.data().copy());
+            deliveries.add(() -> receiver.onChunk(sender, copy));
+        }
+        receiver.onChunk(sender, chunk);
     }
 
     public void onProposal(int sender, Proposal proposal) {
-        deliver(
-                sender,
-                proposal.header().header(),
-                proposal.payload().length(),
-                () -> receiver.onPayload(sender, proposal.header(), proposal.payload()));
+        Runnable delivery = () -> receiver.onPayload(sender, proposal.header(), proposal.payload());
+        if (tryReserve(sender, proposal.header().header(), proposal.payload().length())) {
+            deliveries.add(delivery);
+        }
+        delivery.run();
     }
 
     public void advance() {
@@ -58,16 +62,15 @@ public final class EarlyBlocks {
         }
     }
 
-    private void deliver(int sender, BlockHeader header, int length, Runnable delivery) {
+    /** Returns whether a message of {@code header} is early, and its sender has room for it. */
+    private boolean tryReserve(int sender, BlockHeader header, int length) {
         boolean isEarly =
                 header.term() > votes.getTerm() || (header.term() == votes.getTerm() && votes.getElection() == null);
         int cost = Math.max(length, MIN_MESSAGE_BYTES);
-        if (isEarly
+        boolean isKept = isEarly
                 && bytesBySender[sender] + cost
-                        <= Math.max(DeliveryWindow.MIN_BYTES, TOTAL_BYTES / context.getVoterCount())) {
-            bytesBySender[sender] += cost;
-            deliveries.add(delivery);
-        }
-        delivery.run();
+                        <= Math.max(DeliveryWindow.MIN_BYTES, TOTAL_BYTES / context.getVoterCount());
+        bytesBySender[sender] += isKept ? cost : 0;
+        return isKept;
     }
 }

@@ -8,7 +8,10 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.SignedHeader;
 
-/** One erasure-coded piece of a payload, with its Merkle path to the header's chunk root. */
+/**
+ * One erasure-coded piece of a payload, with its Merkle path to the header's chunk root. The {@code data} of a received chunk is
+ * valid only until the replica returns, so the replica copies what it keeps or sends.
+ */
 public record Chunk(SignedHeader header, int index, List<Hash> proof, Bytes data) implements DisseminationMessage {
 
     static Chunk readFrom(Decoder decoder) {

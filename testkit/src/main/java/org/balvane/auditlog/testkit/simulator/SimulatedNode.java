@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.consensus.message.Chunk;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -205,7 +206,14 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
     @Override
     public void deliver(int sender, Message message) {
         if (isTrusted(sender) && (lyingHost == null || lyingHost.shouldDeliver(sender, message))) {
-            replica.onMessage(sender, message);
+            if (message instanceof Chunk chunk) {
+                // A real node reuses the buffer of a chunk after the call.
+                byte[] buffer = chunk.data().toByteArray();
+                replica.onMessage(sender, new Chunk(chunk.header(), chunk.index(), chunk.proof(), Bytes.wrap(buffer)));
+                Arrays.fill(buffer, (byte) -1);
+            } else {
+                replica.onMessage(sender, message);
+            }
         }
     }
 
