@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.Chunk;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.List;
@@ -91,6 +93,15 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
         if (current != null) {
             current.deliverMessage(member, channel, message);
         }
+    }
+
+    /** Chunks are nearly all of the bytes, and the replica copies them into their block. A decorator may keep any message. */
+    @Override
+    public void onBorrowedMessage(int member, int channel, Bytes message) {
+        boolean isCopiedByReplica = channel == EventLoopHost.CHANNEL
+                && context.decorator().equals(NodeDecorator.NONE)
+                && Message.CODEC.checkType(message) == Chunk.class;
+        onMessage(member, channel, isCopiedByReplica ? message : message.copy());
     }
 
     @Override

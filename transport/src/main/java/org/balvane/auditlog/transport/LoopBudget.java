@@ -142,11 +142,16 @@ public final class LoopBudget {
         /** Runs and charges {@code task}: at once, unless the account is overdrawn. The caller bounds its waiting tasks. */
         @Override
         public void execute(Runnable task) {
-            if (isOverdrawn() || !waitingTasks.isEmpty()) {
+            if (isDeferring()) {
                 defer(() -> runCharged(task));
             } else {
                 runCharged(task);
             }
+        }
+
+        /** Returns whether {@link #execute} would make a task wait. */
+        public boolean isDeferring() {
+            return isOverdrawn() || !waitingTasks.isEmpty();
         }
 
         boolean isOverdrawn() {

@@ -74,7 +74,7 @@ public final class DatagramSession {
         this.receiveCipher = new BatchCipher(remoteKey);
         this.path = new PathMonitor(this::retransmitMessage, counters, transport.getClock());
         this.feedbackTimer = new FeedbackTimer(transport.getClock());
-        this.reassembler = new Reassembler(counters);
+        this.reassembler = new Reassembler(counters, transport.getBuffers());
     }
 
     /** Returns whether a message of {@code length} must not join a batch whose messages have {@code pendingLength}. */
@@ -181,6 +181,7 @@ public final class DatagramSession {
         Bytes ciphertext = reassembler.addFragment(header, fragment);
         if (ciphertext != null) {
             readBatch(header.batchNumber(), receiveCipher.decrypt(header.batchNumber(), ciphertext));
+            transport.getBuffers().releaseBuffer(ciphertext.array());
         }
     }
 
@@ -206,8 +207,7 @@ public final class DatagramSession {
             if (header >>> 24 == PROBE_CHANNEL) {
                 scheduleFeedback();
             } else {
-                // A small message is copied, so that a listener that keeps it does not retain the whole batch.
-                listener.onDatagramMessage(header >>> 24, length < batch.length() / 2 ? body.copy() : body);
+                listener.onDatagramMessage(header >>> 24, body);
             }
         }
     }

@@ -33,6 +33,7 @@ public final class DatagramTransport {
     /** Holds the batch that is being encrypted, and the zeros that pad its last fragment. */
     private final byte[] scratch = new byte[FragmentHeader.MAX_BATCH_LENGTH + ReedSolomon.MAX_CHUNK_COUNT];
 
+    private final BufferPool buffers = new BufferPool();
     private boolean isFlushScheduled;
 
     /** Creates a transport that accepts from each peer the messages per second that {@code getMessageRate} gives for the peer count. */
@@ -94,6 +95,10 @@ public final class DatagramTransport {
     PeerLimits getLimits() {
         int peerCount = endpoint.getPeerConfiguration().getVoterCount() - 1;
         return PeerLimits.compute(peerCount, getMessageRate.applyAsInt(peerCount));
+    }
+
+    BufferPool getBuffers() {
+        return buffers;
     }
 
     byte[] getScratch() {

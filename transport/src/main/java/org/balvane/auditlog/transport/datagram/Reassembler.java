@@ -1,7 +1,6 @@
 package org.balvane.auditlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
@@ -15,8 +14,10 @@ final class Reassembler {
 
     private final List<PartialBatch> partials = new ArrayList<>(MAX_PARTIAL_COUNT);
     private final Counters counters;
+    private final BufferPool buffers;
 
-    Reassembler(Counters counters) {
+    Reassembler(Counters counters, BufferPool buffers) {
+        this.buffers = buffers;
         this.counters = counters;
     }
 
@@ -25,12 +26,14 @@ final class Reassembler {
         return findPartial(header) == null;
     }
 
-    /** Adds a fragment. Once the batch is complete, returns it in an array that the caller may overwrite. */
+    /** Adds a fragment. Once the batch is complete, returns it in an array that the caller releases to the pool. */
     @Nullable
     Bytes addFragment(FragmentHeader header, ByteBuf fragment) {
         if (header.dataCount() == 1) {
             // With one data fragment, every parity fragment is a copy of it.
-            return Bytes.wrap(ByteBufUtil.getBytes(fragment));
+            byte[] buffer = buffers.takeBuffer(header.batchLength());
+            fragment.readBytes(buffer, 0, header.batchLength());
+            return Bytes.wrap(buffer, 0, header.batchLength());
         }
         PartialBatch partial = findPartial(header);
         if (partial == null) {
@@ -69,7 +72,7 @@ final class Reassembler {
 
         PartialBatch(FragmentHeader first) {
             this.first = first;
-            this.data = ReedSolomon.createBuffer(first.batchLength(), first.dataCount());
+            this.data = buffers.takeBuffer(first.dataCount() * first.getFragmentLength());
             this.fragments = new Bytes[first.dataCount() + FragmentHeader.getMaxParityCount(first.dataCount())];
         }
 

@@ -4,7 +4,7 @@ import org.balvane.auditlog.format.Bytes;
 
 /** The events of a {@link DatagramSession}. */
 public interface SessionListener {
-    /** Receives an authenticated message, at most once. */
+    /** Receives an authenticated message, at most once. {@code body} is valid only during the call. */
     void onDatagramMessage(int channel, Bytes body);
 
     /** Returns whether so many received messages are unprocessed that further batches must be treated as lost. */

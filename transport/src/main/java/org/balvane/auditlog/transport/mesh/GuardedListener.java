@@ -44,6 +44,15 @@ record GuardedListener(MeshListener delegate, Counters counters) implements Mesh
     }
 
     @Override
+    public void onBorrowedMessage(int member, int channel, Bytes message) {
+        try {
+            delegate.onBorrowedMessage(member, channel, message);
+        } catch (FormatException e) {
+            recordMalformedMessage("member " + member, e);
+        }
+    }
+
+    @Override
     public void onSiblingMessage(int shard, int channel, Bytes message) {
         try {
             delegate.onSiblingMessage(shard, channel, message);

@@ -22,6 +22,11 @@ public interface MeshListener {
 
     void onMessage(int member, int channel, Bytes message);
 
+    /** Like {@link #onMessage}, for a message that is valid only during the call. */
+    default void onBorrowedMessage(int member, int channel, Bytes message) {
+        onMessage(member, channel, message.copy());
+    }
+
     /** Signals new connections to {@code member}; earlier messages in either direction may have been lost. */
     void onPeerConnected(int member);
 

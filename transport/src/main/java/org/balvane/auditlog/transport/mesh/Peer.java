@@ -134,7 +134,8 @@ final class Peer implements ConnectionHandler, SessionListener {
         if (connection != null) {
             reportDuplicate(connection.getPeerBootId());
             deferredBytes += DEFERRED_MESSAGE_OVERHEAD_BYTES + body.length();
-            account.execute(() -> deliverDatagramMessage(channel, body));
+            Bytes message = account.isDeferring() ? body.copy() : body;
+            account.execute(() -> deliverDatagramMessage(channel, message));
         }
     }
 
@@ -189,7 +190,7 @@ final class Peer implements ConnectionHandler, SessionListener {
     private void deliverDatagramMessage(int channel, Bytes body) {
         deferredBytes -= DEFERRED_MESSAGE_OVERHEAD_BYTES + body.length();
         if (body.length() == 0 || listener.admitMessage(member, channel, new Decoder(body).readU8(), body.length())) {
-            listener.onMessage(member, channel, body);
+            listener.onBorrowedMessage(member, channel, body);
         }
     }
 

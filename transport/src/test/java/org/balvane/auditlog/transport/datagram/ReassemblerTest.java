@@ -35,7 +35,7 @@ class ReassemblerTest {
             datagrams.add(datagram.writeBytes(fragment.toByteArray()));
         }
         Collections.shuffle(datagrams, new Random(seed));
-        Reassembler reassembler = new Reassembler(new Counters());
+        Reassembler reassembler = new Reassembler(new Counters(), new BufferPool());
         for (int count = 1; count <= dataCount; count++) {
             ByteBuf datagram = datagrams.get(count - 1);
             assertThat(reassembler.addFragment(FragmentHeader.readFrom(datagram), datagram))
@@ -45,7 +45,7 @@ class ReassemblerTest {
 
     @Test
     void forgetsOldestIncompleteBatch() {
-        Reassembler reassembler = new Reassembler(new Counters());
+        Reassembler reassembler = new Reassembler(new Counters(), new BufferPool());
         IntFunction<FragmentHeader> createHeader = number -> new FragmentHeader(0, 0, number, 200, 2, 0);
         for (int number = 1; number <= Reassembler.MAX_PARTIAL_COUNT + 1; number++) {
             reassembler.addFragment(createHeader.apply(number), Unpooled.wrappedBuffer(new byte[100]));
@@ -57,7 +57,7 @@ class ReassemblerTest {
     @Test
     void rejectsFuzzedDatagramsOnlyWithFormatException() {
         Random random = new Random(1);
-        Reassembler reassembler = new Reassembler(new Counters());
+        Reassembler reassembler = new Reassembler(new Counters(), new BufferPool());
         int rejectedCount = 0;
         for (int i = 0; i < 100_000; i++) {
             byte[] valid = new byte[FragmentHeader.LENGTH + 10];
