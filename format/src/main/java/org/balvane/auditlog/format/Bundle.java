@@ -1,10 +1,11 @@
 package org.balvane.auditlog.format;
 
-import java.util.Arrays;
-import java.util.Objects;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.balvane.auditlog.format.index.IndexTerms;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class Bundle implements Encodable {
     /** The bundle's own objects, and the two frontiers of its tree extension. */
     private static final int BUNDLE_HEAP_BYTES = 1024;
 
-    /** The upper bound: an {@link Entry}, its two slices, its leaf hash and its share of the tree extension. */
+    /** The upper bound: an {@link Entry}, its two slices, its leaf hash, its index terms and its share of the tree extension. */
     public static final int ENTRY_HEAP_BYTES = 128;
 
     private final ProducerId producer;
@@ -30,6 +31,8 @@ public final class Bundle implements Encodable {
 
     /** Computed on first use, so that a reader of stored blocks pays only for the hashes that it needs. */
     private volatile @Nullable Bytes leafHashes;
+
+    private volatile @Nullable IndexTerms indexTerms;
 
     /** The last result of {@link #extendTree}: the ledger and then the store ask for the same one. */
     private volatile MerkleFrontier.@Nullable Extension treeExtension;
@@ -54,7 +57,8 @@ public final class Bundle implements Encodable {
             Origin origin, ProducerId producer, ProducerState start, List<Entry> entries, Signer signer) {
         FormatException.checkRange("bundle entry count", entries.size(), 1, Limits.MAX_BLOCK_ENTRY_COUNT);
         HashBatch batch = new HashBatch(entries.size(), sumEncodedLengths(entries));
-        LeafChain chain = new LeafChain(producer, start, entries, batch);
+        LeafChain chain = new LeafChain(producer, start, entries.size(), batch);
+        entries.forEach(chain::addEntry);
         batch.flush();
         Bytes hashes = chain.computeHashes();
         Hash lastLeafHash = Hash.readFrom(hashes.array(), hashes.length() - Hash.LENGTH);
@@ -89,9 +93,31 @@ public final class Bundle implements Encodable {
         return new Bundle(
                 ProducerId.readFrom(decoder),
                 ProducerState.readFrom(decoder),
-                EncodedEntries.readFrom(decoder, readEntryCount(decoder)),
+                EncodedEntries.readFrom(decoder, readEntryCount(decoder), _ -> {}),
                 Signature.readFrom(decoder),
                 null);
+    }
+
+    /**
+     * Like {@link #readFrom}, but computes the leaf hashes and the index terms in the same pass, so that a large input leaves memory
+     * only once. The caller flushes {@code batch}, and then runs what this adds to {@code completions}.
+     */
+    static Bundle readAndHash(Decoder decoder, HashBatch batch, List<Runnable> completions) {
+        ProducerId producer = ProducerId.readFrom(decoder);
+        ProducerState start = ProducerState.readFrom(decoder);
+        int entryCount = readEntryCount(decoder);
+        LeafChain chain = new LeafChain(producer, start, entryCount, batch);
+        IndexTerms.Builder terms = new IndexTerms.Builder(entryCount, batch);
+        List<Entry> entries = EncodedEntries.readFrom(decoder, entryCount, entry -> {
+            chain.addEntry(entry);
+            terms.addEntry(entry);
+        });
+        Bundle bundle = new Bundle(producer, start, entries, Signature.readFrom(decoder), null);
+        completions.add(() -> {
+            bundle.leafHashes = chain.computeHashes();
+            bundle.indexTerms = terms.build();
+        });
+        return bundle;
     }
 
     /** Computes the leaf hashes that {@code bundles} lack, which is faster than one bundle at a time. */
@@ -109,7 +135,9 @@ public final class Bundle implements Encodable {
         HashBatch batch = new HashBatch(entryCount, byteCount);
         List<LeafChain> chains = new ArrayList<>();
         for (Bundle bundle : unhashed) {
-            chains.add(new LeafChain(bundle.producer, bundle.start, bundle.entries, batch));
+            LeafChain chain = new LeafChain(bundle.producer, bundle.start, bundle.entries.size(), batch);
+            bundle.entries.forEach(chain::addEntry);
+            chains.add(chain);
         }
         batch.flush();
         for (int index = 0; index < chains.size(); index++) {
@@ -176,6 +204,15 @@ public final class Bundle implements Encodable {
         return Objects.requireNonNull(leafHashes);
     }
 
+    public IndexTerms getIndexTerms() {
+        IndexTerms terms = indexTerms;
+        if (terms == null) {
+            terms = IndexTerms.compute(entries);
+            indexTerms = terms;
+        }
+        return terms;
+    }
+
     /** Appends this bundle's leaves to {@code frontier}. */
     public MerkleFrontier.Extension extendTree(MerkleFrontier frontier) {
         MerkleFrontier.Extension extension = treeExtension;
@@ -231,14 +268,11 @@ public final class Bundle implements Encodable {
         if (shardCount == 1) {
             return true;
         }
-        Bytes checkedKey = null;
-        for (Bytes key : listKeys()) {
-            if (!key.equals(checkedKey)) {
-                checkedKey = key;
-                if (Entry.computeShard(checkedKey, shardCount)
-                        != committee.origin().shard()) {
-                    return false;
-                }
+        IndexTerms terms = getIndexTerms();
+        for (int index = 0; index < entries.size(); index++) {
+            if (Entry.computeShard(terms.getKeyHash(index), shardCount)
+                    != committee.origin().shard()) {
+                return false;
             }
         }
         return true;

@@ -2,6 +2,7 @@ package org.balvane.auditlog.format;
 
 import java.util.AbstractList;
 import java.util.RandomAccess;
+import java.util.function.Consumer;
 
 /**
  * A list of entries that is a view of its encoding. It holds one offset per entry and creates an {@link Entry} on
@@ -19,14 +20,14 @@ final class EncodedEntries extends AbstractList<Entry> implements RandomAccess {
         this.offsets = offsets;
     }
 
-    /** Reads and validates {@code entryCount} entries. */
-    static EncodedEntries readFrom(Decoder decoder, int entryCount) {
+    /** Reads and validates {@code entryCount} entries, and passes each to {@code consumer}. */
+    static EncodedEntries readFrom(Decoder decoder, int entryCount, Consumer<Entry> consumer) {
         int startPosition = decoder.getPosition();
         int[] offsets = new int[entryCount];
         for (int index = 0; index < entryCount; index++) {
 
             offsets[index] = decoder.getPosition() - startPosition;
-            var _ = Entry.readFrom(decoder);
+            consumer.accept(Entry.readFrom(decoder));
         }
         return new EncodedEntries(decoder.sliceFrom(startPosition), offsets);
     }

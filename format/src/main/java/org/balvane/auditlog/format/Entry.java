@@ -25,7 +25,11 @@ public record Entry(Bytes key, Bytes data) implements Encodable {
 
     /** Returns the first 8 bytes of the key's SHA-256, as an unsigned big-endian number, modulo {@code shardCount}. */
     public static int computeShard(Bytes key, int shardCount) {
-        return (int) Long.remainderUnsigned(Hash.compute(key).word0(), shardCount);
+        return computeShard(Hash.compute(key).word0(), shardCount);
+    }
+
+    static int computeShard(long keyHash, int shardCount) {
+        return (int) Long.remainderUnsigned(keyHash, shardCount);
     }
 
     public static Entry readFrom(Decoder decoder) {

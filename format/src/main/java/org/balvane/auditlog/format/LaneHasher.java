@@ -103,7 +103,8 @@ final class LaneHasher {
 
     private void finishMessage(int lane) {
         for (int word = 0; word < HashKernel.INITIAL_STATE.length; word++) {
-            BigEndian.INT.set(outputs[lane], outputOffsets[lane] + word * Integer.BYTES, state[word * LANE_COUNT + lane]);
+            BigEndian.INT.set(
+                    outputs[lane], outputOffsets[lane] + word * Integer.BYTES, state[word * LANE_COUNT + lane]);
         }
         offsets[lane] = lane * TAIL_BYTES;
         busyLanes &= ~(1 << lane);

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.format;
 
-import java.util.List;
-
 /**
  * Hashes the leaves of one producer's consecutive entries, in two steps so that several chains can share a {@link HashBatch}.
  * Each result equals {@link Leaf#computeHash}, but this fills one buffer in place, because every node and auditor runs it for
@@ -14,24 +12,31 @@ final class LeafChain {
     private static final int PREVIOUS_HASH_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
     private static final int KEY_OFFSET = PREVIOUS_HASH_OFFSET + 2 * Hash.LENGTH + Short.BYTES;
 
+    private static final int TYPICAL_KEY_BYTES = 20;
+
     private final ProducerId producer;
     private final ProducerState start;
-    private final Bytes[] keys;
+    private final HashBatch batch;
+
+    /** Each key after its length, as in a leaf. The entries may have left the cache by the second step. */
+    private final Encoder keys;
 
     /** The hashes of the entries' data, which {@link #computeHashes} replaces with those of their leaves. */
     private final byte[] hashes;
 
-    /** Adds the data of {@code entries} to {@code batch}. */
-    LeafChain(ProducerId producer, ProducerState start, List<Entry> entries, HashBatch batch) {
+    private int entryCount;
+
+    LeafChain(ProducerId producer, ProducerState start, int expectedCount, HashBatch batch) {
         this.producer = producer;
         this.start = start;
-        keys = new Bytes[entries.size()];
-        hashes = new byte[entries.size() * Hash.LENGTH];
-        int index = 0;
-        for (Entry entry : entries) {
-            keys[index] = entry.key();
-            batch.addMessage(entry.data(), hashes, index++ * Hash.LENGTH);
-        }
+        this.batch = batch;
+        keys = new Encoder(expectedCount * TYPICAL_KEY_BYTES);
+        hashes = new byte[expectedCount * Hash.LENGTH];
+    }
+
+    void addEntry(Entry entry) {
+        keys.writeU16(entry.key().length()).writeRaw(entry.key());
+        batch.addMessage(entry.data(), hashes, entryCount++ * Hash.LENGTH);
     }
 
     /** Returns the concatenated leaf hashes. Call it once, after the batch was flushed. */
@@ -40,13 +45,14 @@ final class LeafChain {
         preimage[1] = Domain.FORMAT_VERSION;
         BigEndian.LONG.set(preimage, PRODUCER_OFFSET, producer.toLong());
         start.lastLeafHash().copyTo(preimage, PREVIOUS_HASH_OFFSET);
-        for (int index = 0; index < keys.length; index++) {
-            Bytes key = keys[index];
+        byte[] keyArray = keys.toBytes().array();
+        for (int index = 0, offset = 0; index < entryCount; index++) {
+            int keyLength = (short) BigEndian.SHORT.get(keyArray, offset);
             BigEndian.LONG.set(preimage, SEQUENCE_OFFSET, start.nextSequence() + index);
             System.arraycopy(hashes, index * Hash.LENGTH, preimage, PREVIOUS_HASH_OFFSET + Hash.LENGTH, Hash.LENGTH);
-            BigEndian.SHORT.set(preimage, KEY_OFFSET - Short.BYTES, (short) key.length());
-            System.arraycopy(key.array(), key.offset(), preimage, KEY_OFFSET, key.length());
-            Hash.computeInto(preimage, 0, KEY_OFFSET + key.length(), preimage, PREVIOUS_HASH_OFFSET);
+            System.arraycopy(keyArray, offset, preimage, KEY_OFFSET - Short.BYTES, Short.BYTES + keyLength);
+            offset += Short.BYTES + keyLength;
+            Hash.computeInto(preimage, 0, KEY_OFFSET + keyLength, preimage, PREVIOUS_HASH_OFFSET);
             System.arraycopy(preimage, PREVIOUS_HASH_OFFSET, hashes, index * Hash.LENGTH, Hash.LENGTH);
         }
         return Bytes.wrap(hashes);

@@ -1,6 +1,8 @@
 package org.balvane.auditlog.format;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** The content of a block. Records apply first, in order; then each bundle's entries become leaves, in order. */
 public record Payload(List<ControlRecord> records, List<Bundle> bundles) implements Encodable {
@@ -15,12 +17,26 @@ public record Payload(List<ControlRecord> records, List<Bundle> bundles) impleme
     }
 
     public static Payload readFrom(Decoder decoder) {
+        return readFrom(decoder, Bundle::readFrom);
+    }
+
+    /** Like {@link #readFrom}, and faster for a node, which needs the leaf hashes and index terms of all bundles. */
+    public static Payload readAndHash(Decoder decoder) {
+        HashBatch batch = new HashBatch(0, decoder.getRemainingLength());
+        List<Runnable> completions = new ArrayList<>();
+        Payload payload = readFrom(decoder, input -> Bundle.readAndHash(input, batch, completions));
+        batch.flush();
+        completions.forEach(Runnable::run);
+        return payload;
+    }
+
+    private static Payload readFrom(Decoder decoder, Function<Decoder, Bundle> bundleReader) {
         // Checked after each bundle: 8 MiB of tiny entries would otherwise parse into 15 times as much heap.
         int[] entryCount = {0};
         return new Payload(
                 decoder.readList("control record", Limits.MAX_BLOCK_RECORD_COUNT, ControlRecord.CODEC::readFrom),
                 decoder.readList("bundle", Limits.MAX_BLOCK_BUNDLE_COUNT, input -> {
-                    Bundle bundle = Bundle.readFrom(input);
+                    Bundle bundle = bundleReader.apply(input);
                     entryCount[0] += bundle.getEntries().size();
                     FormatException.checkRange("block entry count", entryCount[0], 0, Limits.MAX_BLOCK_ENTRY_COUNT);
                     return bundle;

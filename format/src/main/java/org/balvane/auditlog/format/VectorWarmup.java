@@ -1,10 +1,10 @@
 package org.balvane.auditlog.format;
 
-import jdk.incubator.vector.IntVector;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 
 /**

@@ -43,7 +43,7 @@ final class AppendPathWarmup {
         MerkleFrontier frontier = MerkleFrontier.EMPTY;
         for (int round = 0; round < ROUND_COUNT; round++) {
             Payload payload = Decoder.decode(
-                    ReedSolomon.decode(received, DATA_CHUNK_COUNT, encoded.length()), Payload::readFrom);
+                    ReedSolomon.decode(received, DATA_CHUNK_COUNT, encoded.length()), Payload::readAndHash);
             payload.computeHash();
             for (Bundle bundle : payload.bundles()) {
                 frontier = bundle.extendTree(frontier).end();

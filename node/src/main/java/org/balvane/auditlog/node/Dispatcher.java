@@ -1,11 +1,11 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.consensus.message.Message;
-import org.balvane.auditlog.consensus.message.Chunk;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;

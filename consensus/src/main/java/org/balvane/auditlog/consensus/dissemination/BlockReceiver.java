@@ -213,7 +213,11 @@ public final class BlockReceiver implements BlockTree.Observer {
 
     /** Only the registered signature is verified, and a recipient mutes the relay of an invalid one. */
     private static Chunk copyForRelay(HeaderRegistry.Registration registration, Chunk chunk) {
-        return new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data().copy());
+        return new Chunk(
+                registration.signedHeader,
+                chunk.index(),
+                chunk.proof(),
+                chunk.data().copy());
     }
 
     /** Returns the recipients that follow the leader of {@code header} and do not claim to hold its block. */

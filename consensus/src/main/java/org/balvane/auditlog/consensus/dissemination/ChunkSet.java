@@ -6,9 +6,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.VerificationException;
@@ -63,7 +65,7 @@ final class ChunkSet {
     /** Returns the block if {@code payload} is well-formed and matches {@code header}. */
     static @Nullable Block parseBlock(SignedHeader header, Bytes payload) {
         try {
-            Block block = Block.parse(header, payload);
+            Block block = new Block(header, Decoder.decode(payload, Payload::readAndHash), payload);
             return block.isPayloadIntact() ? block : null;
         } catch (FormatException e) {
             return null;
@@ -102,8 +104,8 @@ final class ChunkSet {
         PayloadDescriptor descriptor = header.header().payload();
         @Nullable Bytes[] chunks = new Bytes[chunkCount];
         inputs.forEach(piece -> chunks[piece.index()] = piece.data());
-        Block block =
-                parseBlock(header, ReedSolomon.decodeInto(chunks, descriptor.dataChunkCount(), descriptor.length(), output));
+        Block block = parseBlock(
+                header, ReedSolomon.decodeInto(chunks, descriptor.dataChunkCount(), descriptor.length(), output));
         return new Outcome(
                 block,
                 block != null

@@ -39,7 +39,8 @@ public final class EarlyBlocks {
 
     public void onChunk(int sender, Chunk chunk) {
         if (tryReserve(sender, chunk.header().header(), chunk.data().length())) {
-            Chunk copy = new Chunk(chunk.header(), chunk.index(), chunk.proof(), chunk.data().copy());
+            Chunk copy = new Chunk(
+                    chunk.header(), chunk.index(), chunk.proof(), chunk.data().copy());
             deliveries.add(() -> receiver.onChunk(sender, copy));
         }
         receiver.onChunk(sender, chunk);

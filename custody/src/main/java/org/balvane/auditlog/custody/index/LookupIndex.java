@@ -1,6 +1,5 @@
 package org.balvane.auditlog.custody.index;
 
-import org.balvane.auditlog.format.Block;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.custody.BackgroundLoops;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.index.PostingProof;

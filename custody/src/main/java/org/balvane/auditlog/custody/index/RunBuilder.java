@@ -7,16 +7,12 @@ import java.util.HashMap;
 import java.util.Map;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.format.index.EntryGroup;
+import org.balvane.auditlog.format.index.IndexTerms;
 import org.balvane.auditlog.format.index.Postings;
 import org.balvane.auditlog.format.index.RunId;
-import org.balvane.auditlog.format.index.SealHeader;
-import org.jspecify.annotations.Nullable;
 
 /** Builds one run of level 0 from its entries, in log order. Not thread-safe. */
 final class RunBuilder {
@@ -24,24 +20,13 @@ final class RunBuilder {
     private final GroupTable groups = new GroupTable();
     private final Map<EntryGroup.Kind, KindState> kinds = new HashMap<>();
 
-    /** The group of each member's last entry, which its next one usually has too. */
-    private final @Nullable GroupState[] lastStates = new GroupState[Limits.MAX_MEMBER_COUNT];
-
     /** Each is its prefix times the run's entry count, plus its offset. */
     private final long[] postings = new long[2 * RunId.MIN_ENTRY_COUNT];
 
     private int postingCount;
     private int entryCount;
 
-    /** {@code sealStart} is the {@link SealHeader#sliceStart} of a sealed entry of the group, and null for plaintext. */
-    private record GroupState(
-            EntryClass entryClass, @Nullable Bytes sealStart, GroupTable.Tally tally, KindState kind) {
-        boolean includes(Entry entry) {
-            return sealStart != null
-                    ? sealStart.length() > 0 && entry.data().startsWith(sealStart)
-                    : !Entry.isSealed(entry.data()) && EntryClass.classifyRecord(entry) == entryClass;
-        }
-    }
+    private record GroupState(GroupTable.Tally tally, KindState kind) {}
 
     private static final class KindState {
         final long prefix;
@@ -72,21 +57,35 @@ final class RunBuilder {
     void addBlock(Block block) {
         long firstIndex = block.getFirstIndex();
         for (Bundle bundle : block.payload().bundles()) {
-            long endIndex = firstIndex + bundle.getEntries().size();
-            while (!isFull() && getNextIndex() < endIndex) {
-                addEntry(bundle.getProducer().member(), bundle.getEntries().get((int) (getNextIndex() - firstIndex)));
+            int entryIndex = (int)
+                    Math.min(getNextIndex() - firstIndex, bundle.getEntries().size());
+            if (!isFull() && entryIndex < bundle.getEntries().size()) {
+                addBundle(bundle, entryIndex);
             }
-            firstIndex = endIndex;
+            firstIndex += bundle.getEntries().size();
         }
     }
 
-    private void addEntry(int member, Entry entry) {
-        GroupState state = lastStates[member];
-        if (state == null || !state.includes(entry)) {
-            state = createState(member, entry);
-            lastStates[member] = state;
+    private void addBundle(Bundle bundle, int firstEntryIndex) {
+        int member = bundle.getProducer().member();
+        IndexTerms terms = bundle.getIndexTerms();
+        GroupState state = null;
+        EntryClass previousClass = null;
+        for (int index = firstEntryIndex; index < bundle.getEntries().size() && !isFull(); index++) {
+            EntryClass plaintextClass = terms.findPlaintextClass(index);
+            if (state == null
+                    || (plaintextClass == null ? !terms.repeatsSeal(index) : plaintextClass != previousClass)) {
+                EntryGroup group = plaintextClass == null
+                        ? EntryGroup.classifyEntry(member, bundle.getEntries().get(index))
+                        : EntryGroup.createUnknown(new EntryGroup.Kind(member, false, plaintextClass));
+                state = new GroupState(groups.getTally(group), kinds.computeIfAbsent(group.kind(), KindState::new));
+            }
+            previousClass = plaintextClass;
+            addEntry(Postings.toPrefix(terms.getKeyHash(index)), state);
         }
-        long prefix = Postings.computePrefix(entry.key());
+    }
+
+    private void addEntry(long prefix, GroupState state) {
         state.tally().addEntries(prefix, 1, getNextIndex(), getNextIndex());
         addPosting(prefix);
         KindState kind = state.kind();
@@ -95,15 +94,6 @@ final class RunBuilder {
             addPosting(kind.prefix);
         }
         entryCount++;
-    }
-
-    private GroupState createState(int member, Entry entry) {
-        EntryGroup group = EntryGroup.classifyEntry(member, entry);
-        return new GroupState(
-                group.kind().entryClass(),
-                group.kind().isSealed() ? SealHeader.sliceStart(entry.data()) : null,
-                groups.getTally(group),
-                kinds.computeIfAbsent(group.kind(), KindState::new));
     }
 
     Hash writeRun(Path path) throws IOException {

@@ -49,24 +49,21 @@ final class RunMerger {
     private Hash writeRun(Path path, RunId id, List<RunReader> readers) throws IOException, InterruptedException {
         GroupTable groups = new GroupTable();
         long postingCount = 0;
-        long[] prefixes = new long[readers.size()];
-        for (int child = 0; child < prefixes.length; child++) {
+        long[] tree = new long[2 * RunId.CHILD_COUNT];
+        for (int child = 0; child < RunId.CHILD_COUNT; child++) {
             RunHeader header = readers.get(child).getHeader();
             header.rows().forEach(groups::addRow);
             postingCount += header.postingCount();
-            prefixes[child] = readNextPrefix(readers.get(child));
+            advanceChild(tree, child, readers.get(child));
         }
         try (RunWriter writer = new RunWriter(path, id, postingCount)) {
             for (long count = 1; count <= postingCount; count++) {
-                // Of equal prefixes the first child has the lowest offset.
-                int child = 0;
-                for (int other = 1; other < prefixes.length; other++) {
-                    child = prefixes[other] < prefixes[child] ? other : child;
-                }
+                int child = (int) (tree[1] % RunId.CHILD_COUNT);
                 RunReader reader = readers.get(child);
                 writer.addPosting(
-                        prefixes[child], child * (id.getEntryCount() / RunId.CHILD_COUNT) + reader.getOffset());
-                prefixes[child] = readNextPrefix(reader);
+                        tree[1] / RunId.CHILD_COUNT,
+                        child * (id.getEntryCount() / RunId.CHILD_COUNT) + reader.getOffset());
+                advanceChild(tree, child, reader);
                 if (count % PACED_POSTING_COUNT == 0) {
                     pacer.pace((long) PACED_POSTING_COUNT * Postings.POSTING_BYTES);
                 }
@@ -75,9 +72,17 @@ final class RunMerger {
         }
     }
 
-    private long readNextPrefix(RunReader reader) {
-        return reader.advanceInBuffer() || store.queryFile(reader.getFile(), _ -> reader.readNextPages())
-                ? reader.getPrefix()
+    /**
+     * Reads the next posting of {@code child} into a tournament {@code tree}, whose root at index 1 is the least leaf. A leaf is a
+     * prefix times the child count, plus the child: of equal prefixes the first child has the lowest offset.
+     */
+    private void advanceChild(long[] tree, int child, RunReader reader) {
+        long least = reader.advanceInBuffer() || store.queryFile(reader.getFile(), _ -> reader.readNextPages())
+                ? reader.getPrefix() * RunId.CHILD_COUNT + child
                 : Long.MAX_VALUE;
+        for (int node = RunId.CHILD_COUNT + child; node > 0; node >>= 1) {
+            tree[node] = least;
+            least = Math.min(least, tree[node ^ 1]);
+        }
     }
 }

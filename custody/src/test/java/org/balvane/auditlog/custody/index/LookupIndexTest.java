@@ -216,7 +216,9 @@ final class LookupIndexTest {
 
         assertThat(listRuns()).hasSize(4);
         assertThat(findIndexes(Postings.computePrefix(Bytes.fromUtf8("Patient/busy"))))
-                .isEqualTo(LongStream.range(0, INDEXED_COUNT / 2).map(number -> 2 * number).toArray());
+                .isEqualTo(LongStream.range(0, INDEXED_COUNT / 2)
+                        .map(number -> 2 * number)
+                        .toArray());
     }
 
     @Test

@@ -1,9 +1,5 @@
 package org.balvane.auditlog.format.index;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
@@ -25,10 +21,6 @@ public enum EntryClass {
     /** No audit event, under the name of its source or sender. */
     SOURCE_RECORD;
 
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final long ONES = 0x0101010101010101L;
-    private static final int MIN_MARKER_LENGTH = 5;
-    private static final int CHUNK_BYTES = 32;
     private static final Pattern ESCAPED_LETTER = Pattern.compile("\\\\u00[4-7]");
     private static final Bytes RESERVED_PREFIX = Bytes.fromUtf8("auditlog:");
     private static final Bytes ACCESS_KEY = Bytes.fromUtf8("auditlog:access");
@@ -38,7 +30,7 @@ public enum EntryClass {
     /** Returns the class that follows from the bytes of an unsealed {@code entry}, without parsing them. */
     public static EntryClass classifyRecord(Entry entry) {
         EntryClass keyClass = classifyKey(entry.key());
-        return keyClass == UNDECLARED || mayHoldEvent(entry.data()) ? UNDECLARED : keyClass;
+        return keyClass == UNDECLARED || MarkerSearch.hasMarker(entry.data()) ? UNDECLARED : keyClass;
     }
 
     /** Returns {@link #EVENT}, unless {@code key} is not in its normal form. */
@@ -59,40 +51,6 @@ public enum EntryClass {
                 || (text.contains("\\u00") && ESCAPED_LETTER.matcher(text).find());
     }
 
-    /** Nodes test every plaintext entry, so this copies none unless it has the start of a marker. Each has a 'u' as its second byte. */
-    private static boolean mayHoldEvent(Bytes data) {
-        byte[] array = data.array();
-        int end = data.offset() + data.length() - MIN_MARKER_LENGTH + 1;
-        int start = data.offset();
-        for (; start + CHUNK_BYTES <= end; start += CHUNK_BYTES) {
-            if ((findPairs(array, start)
-                                    | findPairs(array, start + 8)
-                                    | findPairs(array, start + 16)
-                                    | findPairs(array, start + 24))
-                            != 0
-                    && hasMarkerStart(array, start, start + CHUNK_BYTES)) {
-                return mayHoldEvent(decodeLatin1(data));
-            }
-        }
-        return hasMarkerStart(array, start, end) && mayHoldEvent(decodeLatin1(data));
-    }
-
-    private static boolean hasMarkerStart(byte[] array, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (array[index + 1] == 'u' && (array[index] == 'A' ? array[index + 2] == 'd' : array[index] == '\\')) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns 0 only if none of 8 bytes from {@code offset} on is an 'A' or a backslash before a 'u'. Both have 0x40 under the mask 0xe2. */
-    private static long findPairs(byte[] array, int offset) {
-        long word = (((long) WORDS.get(array, offset) & 0xe2e2e2e2e2e2e2e2L) ^ (ONES * 0x40))
-                | ((long) WORDS.get(array, offset + 1) ^ (ONES * 'u'));
-        return (word - ONES) & ~word & (ONES << 7);
-    }
-
     /** A notice's key, a patient's URL and an HL7 identifier concern the lookups of other keys, so they are undeclared. */
     private static EntryClass classifyKey(Bytes key) {
         if (key.startsWith(RESERVED_PREFIX)) {
@@ -111,9 +69,5 @@ public enum EntryClass {
             hasSystem |= value == '|';
         }
         return isReference || hasSystem || key.startsWith(URN_PREFIX) ? PATIENT_RECORD : KEYED_RECORD;
-    }
-
-    private static String decodeLatin1(Bytes bytes) {
-        return new String(bytes.array(), bytes.offset(), bytes.length(), StandardCharsets.ISO_8859_1);
     }
 }

@@ -28,7 +28,12 @@ public final class Postings {
 
     /** Returns the first 48 bits of the SHA-256 of {@code key}. */
     public static long computePrefix(Bytes key) {
-        return Hash.compute(key).word0() >>> PREFIX_SHIFT;
+        return toPrefix(Hash.compute(key).word0());
+    }
+
+    /** Returns the prefix of a key from its {@link IndexTerms#getKeyHash}. */
+    public static long toPrefix(long keyHash) {
+        return keyHash >>> PREFIX_SHIFT;
     }
 
     public static long getPageCount(long postingCount) {

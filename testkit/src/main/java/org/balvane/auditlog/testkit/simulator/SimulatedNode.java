@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.consensus.message.Chunk;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -16,6 +15,7 @@ import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.ReplicaListener;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.Warning;
+import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.Block;
