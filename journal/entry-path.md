@@ -1,0 +1,1 @@
+# What one entry costs a node
