@@ -10,6 +10,10 @@ import org.balvane.auditlog.format.VerificationException;
 
 /** Reads the tree of {@code head} from the nodes of one shard for a lookup. A scan shows no node the key or its matches. */
 record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch search) {
+    interface PageSink {
+        void accept(List<LogEntry> page) throws IOException, InterruptedException;
+    }
+
     RangeStart startRange() throws IOException, VerificationException, InterruptedException {
         return search.startRange(getTreeSize(), null, new TimeSearch(shard, head)::findRangeStart);
     }
@@ -32,13 +36,18 @@ record ClusterSearch(ShardContext shard, CertifiedCheckpoint head, ShardSearch s
 
     /** Verifies every entry of the range from {@code firstIndex} to before {@code endIndex} that a node still holds. */
     void scanEntries(long firstIndex, long endIndex) throws IOException, VerificationException, InterruptedException {
+        scanEntries(firstIndex, endIndex, search::addPage);
+    }
+
+    void scanEntries(long firstIndex, long endIndex, PageSink sink)
+            throws IOException, VerificationException, InterruptedException {
         long untilMillis = search.getQuery().savePeriod().getUntilMillis();
         for (long index = firstIndex; index < endIndex; ) {
             try (LogReader reader = openReader(shard, head, index)) {
                 while (index < endIndex) {
                     List<LogEntry> page = reader.readNext();
                     page = page.subList(0, (int) Math.min(page.size(), endIndex - index));
-                    search.addPage(page);
+                    sink.accept(page);
                     if (page.getLast().getTimeMillis() >= untilMillis) {
                         return;
                     }

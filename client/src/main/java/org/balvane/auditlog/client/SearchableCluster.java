@@ -3,6 +3,7 @@ package org.balvane.auditlog.client;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.balvane.auditlog.client.lookup.IndexPlanner;
 import org.balvane.auditlog.client.lookup.RangeStart;
@@ -53,6 +54,13 @@ record SearchableCluster(AuditLogClient client, KeyRing keys) implements Searcha
             new VerifiedIndexSearch(scan, search.createPlanner(getConfigurations(), owner))
                     .searchRange(start.index(), endIndex);
         }
+    }
+
+    @Override
+    public void fetchMissingEvents(ShardSearch search) throws IOException, VerificationException, InterruptedException {
+        ClusterSearch scan = new ClusterSearch(
+                client.getShard(search.getShard()), client.fetchCheckpoint(search.getShard()), search);
+        new ReferenceSearch(scan, Objects.requireNonNull(search.getPlanner())).fetchMissingEvents();
     }
 
     /** Returns the keys whose tags the node of the client's member may learn. An auditor has none. */

@@ -92,7 +92,7 @@ final class VerifiedIndexSearch {
             plansByIndex.put(step.range().firstIndex(), step.plan());
             spans.addAll(step.spans());
             searchedEnd = step.range().endIndex();
-            planner.completeRun(step.plan(), searchedEnd - step.range().firstIndex());
+            planner.completeRun(step.plan(), step.range().firstIndex(), searchedEnd);
         }
         reader.readSpans(spans, sink);
         return searchedEnd;

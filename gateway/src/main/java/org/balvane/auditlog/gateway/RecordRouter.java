@@ -56,10 +56,7 @@ public record RecordRouter(
         /** Returns the class of this part's {@code entry}, which is not sliced, and has a copy under each of {@code keys}. */
         public EntryClass classifyEntry(Entry entry, Bytes sourceKey) {
             if (isEvent) {
-                // A lookup follows no reference, so it must read the event that has one.
-                return references.isEmpty() || references.containsKey(entry.key())
-                        ? EntryClass.classifyEvent(entry.key())
-                        : EntryClass.UNDECLARED;
+                return EntryClass.classifyEvent(entry.key());
             }
             return entry.key().equals(sourceKey)
                     ? EntryClass.classifySourceRecord(entry)

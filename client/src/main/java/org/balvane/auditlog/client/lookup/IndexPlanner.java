@@ -9,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.LogEntry;
@@ -60,6 +62,8 @@ public final class IndexPlanner {
         LogEntry readEntry(long index) throws IOException, VerificationException, InterruptedException;
     }
 
+    private record CompletedRun(long endIndex, RunPlan plan) {}
+
     private enum Action {
         SKIP,
         READ,
@@ -79,6 +83,9 @@ public final class IndexPlanner {
 
     /** Of the keys whose records are no omissions: the query's, which are read, and the excluded sources'. */
     private final Set<Long> exemptPrefixes = new HashSet<>();
+
+    /** The parts of runs that were not scanned, by their first index. */
+    private final NavigableMap<Long, CompletedRun> completedRuns = new TreeMap<>();
 
     private final Map<EntryGroup, Row> unreadRows = new LinkedHashMap<>();
 
@@ -135,9 +142,31 @@ public final class IndexPlanner {
                         .toList());
     }
 
-    /** Notes that {@code entryCount} entries were searched by {@code plan}, and not scanned. */
-    public void completeRun(RunPlan plan, long entryCount) {
-        search.addIndexedCount(entryCount);
+    /** Returns the prefixes of the stored keys under which the reader's member seals {@code key}. */
+    public Set<Long> computeTagPrefixes(Bytes key) {
+        return computePrefixes(computeTags(List.of(key)));
+    }
+
+    /** Returns the first index of a completed run. There must be one. */
+    public long getFirstPlannedIndex() {
+        return completedRuns.firstKey();
+    }
+
+    public long getPlannedEndIndex() {
+        return completedRuns.lastEntry().getValue().endIndex();
+    }
+
+    boolean hasSkipped(LogEntry entry) {
+        Map.Entry<Long, CompletedRun> run = completedRuns.floorEntry(entry.getIndex());
+        return run != null
+                && entry.getIndex() < run.getValue().endIndex()
+                && !run.getValue().plan().selectsEntry(entry);
+    }
+
+    /** Notes that the entries from {@code firstIndex} to before {@code endIndex} were searched by {@code plan}, and not scanned. */
+    public void completeRun(RunPlan plan, long firstIndex, long endIndex) {
+        completedRuns.put(firstIndex, new CompletedRun(endIndex, plan));
+        search.addIndexedCount(endIndex - firstIndex);
         plan.unreadRows().forEach(row -> unreadRows.merge(row.group(), row, Row::add));
     }
 

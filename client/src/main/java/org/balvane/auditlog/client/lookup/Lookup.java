@@ -18,6 +18,10 @@ public final class Lookup {
     /** Each shard in progress holds two pages. Their entries are opened on all cores. */
     private static final int MAX_PARALLEL_SHARD_COUNT = 4;
 
+    private interface ShardStep {
+        void run(ShardSearch search) throws IOException, VerificationException, InterruptedException;
+    }
+
     private Lookup() {}
 
     /** Passes the matches of {@code query} to {@code sink}, and opens every entry that an identity in {@code keys} opens. */
@@ -28,12 +32,20 @@ public final class Lookup {
         EntryClassifier classifier = new EntryClassifier(matcher, keys, shardCount);
         OmissionCounter omissions = new OmissionCounter(query.excludedSources());
         MatchCollector collector = new MatchCollector(matcher, omissions, sink);
+        ReferencedEvents references = new ReferencedEvents(classifier.listIndexKeys());
         List<ShardSearch> searches = IntStream.range(0, shardCount)
-                .mapToObj(shard -> new ShardSearch(shard, shardCount, query, classifier, collector, omissions))
+                .mapToObj(shard ->
+                        new ShardSearch(shard, shardCount, query, classifier, collector, omissions, references))
                 .filter(search ->
                         !query.trustsIndex() || !search.listStoredKeys().isEmpty())
                 .toList();
-        searchShards(log, searches, omissions);
+        searchShards(log::searchShard, searches, omissions);
+        searchShards(
+                log::fetchMissingEvents,
+                searches.stream()
+                        .filter(search -> !search.listMissingEvents().isEmpty())
+                        .toList(),
+                omissions);
         // Only now is every epoch known, and with it every name.
         new MemberNames(log.getConfigurations()).checkKnown(query.members());
         collector.flushDeferred();
@@ -49,7 +61,7 @@ public final class Lookup {
     }
 
     /** The first failure cancels the other shards. */
-    private static void searchShards(SearchableLog log, List<ShardSearch> searches, OmissionCounter omissions)
+    private static void searchShards(ShardStep step, List<ShardSearch> searches, OmissionCounter omissions)
             throws IOException, VerificationException, InterruptedException {
         try (ExecutorService executor = Executors.newFixedThreadPool(
                 MAX_PARALLEL_SHARD_COUNT, Thread.ofVirtual().factory())) {
@@ -58,7 +70,7 @@ public final class Lookup {
                 searches.stream()
                         .sorted(Comparator.comparing(search -> !search.isKeyShard()))
                         .forEach(search -> {
-                            var _ = results.submit(() -> searchShard(log, search, omissions));
+                            var _ = results.submit(() -> searchShard(step, search, omissions));
                         });
                 for (int count = 0; count < searches.size(); count++) {
                     results.take().get();
@@ -76,10 +88,10 @@ public final class Lookup {
         }
     }
 
-    private static ShardSearch searchShard(SearchableLog log, ShardSearch search, OmissionCounter omissions)
+    private static ShardSearch searchShard(ShardStep step, ShardSearch search, OmissionCounter omissions)
             throws IOException, VerificationException, InterruptedException {
         try {
-            log.searchShard(search);
+            step.run(search);
         } catch (UnavailableException e) {
             if (search.isKeyShard()) {
                 throw e;

@@ -14,4 +14,11 @@ public interface SearchableLog {
      * trusts one. It reports every part of the range that it leaves out with {@link ShardSearch#addUnsearched}.
      */
     void searchShard(ShardSearch search) throws IOException, VerificationException, InterruptedException;
+
+    /** Passes {@code search} its {@link ShardSearch#listMissingEvents}. Only a log that uses a verified index leaves any. */
+    default void fetchMissingEvents(ShardSearch search)
+            throws IOException, VerificationException, InterruptedException {
+        throw new IllegalStateException(
+                "shard " + search.getShard() + " was searched through an index that this log lacks");
+    }
 }

@@ -37,6 +37,7 @@ public final class ShardSearch {
     private final EntryClassifier classifier;
     private final MatchCollector collector;
     private final OmissionCounter omissions;
+    private final ReferencedEvents references;
     private final PartJoiner joiner = new PartJoiner();
     private RangeStart start = RangeStart.LOG_START;
     private long endIndex;
@@ -46,6 +47,7 @@ public final class ShardSearch {
     private long firstUntimedIndex;
 
     private long indexedCount;
+    private @Nullable IndexPlanner planner;
 
     ShardSearch(
             int shard,
@@ -53,7 +55,9 @@ public final class ShardSearch {
             LookupQuery query,
             EntryClassifier classifier,
             MatchCollector collector,
-            OmissionCounter omissions) {
+            OmissionCounter omissions,
+            ReferencedEvents references) {
+        this.references = references;
         this.shard = shard;
         this.shardCount = shardCount;
         this.query = query;
@@ -101,7 +105,31 @@ public final class ShardSearch {
 
     /** Returns the planner for a search of this shard through a verified index. */
     public IndexPlanner createPlanner(ConfigurationChain configurations, IndexPlanner.Owner owner) {
-        return new IndexPlanner(this, classifier, omissions, configurations, owner);
+        planner = new IndexPlanner(this, classifier, omissions, configurations, owner);
+        return planner;
+    }
+
+    /** Returns the planner if the search went through a verified index, and else null. */
+    public @Nullable IndexPlanner getPlanner() {
+        return planner;
+    }
+
+    /** Lists the referenced events of this shard that the index may have skipped. It is complete once every shard has been searched. */
+    public List<ReferencedEvents.MissingEvent> listMissingEvents() {
+        return planner == null || indexedCount == 0 || !query.hasOnlyPatientKeys()
+                ? List.of()
+                : references.listMissing(key -> Entry.computeShard(key, shardCount) == shard);
+    }
+
+    /** Searches those of {@code entries} that are missing events, in any order. */
+    public void addReferencedEntries(List<LogEntry> entries) throws IOException, InterruptedException {
+        for (LogEntry entry : entries) {
+            EntryView view = classifier.getOpener().open(entry);
+            if (references.addFetched(entry.getMetadata(), view) && planner != null && planner.hasSkipped(entry)) {
+                addPage(List.of(entry));
+                finishRange();
+            }
+        }
     }
 
     /** Reports that {@code entryCount} entries from {@code firstIndex} on were not searched. */
@@ -139,12 +167,12 @@ public final class ShardSearch {
         if (classifier.getStoredKeys().contains(storedKey)) {
             return true;
         }
-        List<Finding> findings = classifier
-                .classifyEntry(storedKey, data, author, entry.memberName())
-                .findings();
+        Classification classification = classifier.classifyEntry(storedKey, data, author, entry.memberName());
+        List<Finding> findings = classification.findings();
         if (findings.stream().anyMatch(Candidate.class::isInstance)) {
             return true;
         }
+        noteReference(entry, classification.view());
         findings.forEach(finding -> addCaveat(entry, (Caveat) finding));
         return false;
     }
@@ -211,11 +239,21 @@ public final class ShardSearch {
 
     private void addFindings(EntryMetadata entry, Classification classification)
             throws IOException, InterruptedException {
+        noteReference(entry, classification.view());
+        if (planner != null && !classification.findings().isEmpty()) {
+            references.addMatch(entry, classification.view());
+        }
         for (Finding finding : classification.findings()) {
             switch (finding) {
                 case Caveat caveat -> addCaveat(entry, caveat);
                 case Candidate candidate -> addCandidate(entry, classification, candidate);
             }
+        }
+    }
+
+    private void noteReference(EntryMetadata entry, EntryView view) {
+        if (!references.addReference(entry, view)) {
+            collector.addCaveat(entry, Caveat.create(Kind.OVER_LIMIT, null, null));
         }
     }
 

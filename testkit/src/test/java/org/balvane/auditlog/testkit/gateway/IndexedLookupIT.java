@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ClientOptions;
@@ -76,7 +77,10 @@ final class IndexedLookupIT {
             postRecords(
                     BATCH_RECORD_COUNT,
                     number -> createEvent("e" + (first + number), PATIENT.formatted(number % 1000)));
+            // The last of these lies in the tail that has no run.
+            postWorklist("list-" + batch, 100 + batch);
             if (batch == 0) {
+                postWorklist("list-0", 100);
                 appendUnusualRecords();
             } else if (batch == 1) {
                 middleTime = Instant.now();
@@ -100,6 +104,23 @@ final class IndexedLookupIT {
         assertThat(result.matches()).hasSize(20 + 5);
         assertThat(result.verdict().isComplete()).isTrue();
         assertThat(result.countIndexed()).isGreaterThan(16_000);
+    }
+
+    @Test
+    void followsTheReferencesToEventsWithManyPatients() throws Exception {
+        for (int patient = 0; patient < 4; patient++) {
+            Result result = assertEqualsScan(createQuery("Patient/listed-" + patient));
+
+            assertThat(result.matches()).hasSize(5);
+            assertThat(result.verdict().isComplete()).isTrue();
+            assertThat(result.countIndexed()).isGreaterThan(16_000);
+        }
+        assertThat(assertEqualsScan(LookupQuery.forKeys(
+                                        Bytes.fromUtf8("Patient/listed-0"), Bytes.fromUtf8("Patient/listed-1"))
+                                .withMembers("0")
+                                .withExcludedSources("*"))
+                        .matches())
+                .hasSize(5);
     }
 
     @Test
@@ -229,6 +250,16 @@ final class IndexedLookupIT {
             appendEntries(sealing, 300, number -> createEntry("Patient/" + number, "of another member"));
             appendEntries(plaintext, 300, number -> createEntry("Patient/" + number, "in plaintext"));
         }
+    }
+
+    /** Posts an event whose copies are references. An event without an id is a new record each time. */
+    private static void postWorklist(String name, int firstPatient) throws Exception {
+        String entities = Stream.concat(
+                        Stream.of(String.valueOf(firstPatient)),
+                        IntStream.range(0, 60).mapToObj(number -> "listed-" + number))
+                .map(PATIENT::formatted)
+                .collect(Collectors.joining(","));
+        postRecords(1, _ -> createEvent(name, entities).replace("\"id\":", "\"language\":"));
     }
 
     private static LookupQuery createQuery(String key) {
