@@ -185,11 +185,19 @@ public record RecordRouter(
         return keys;
     }
 
+    /** Returns {@code key}, or throws if an entry under it would pass for one of the gateway's own notices. */
+    public static Bytes checkUnreserved(Bytes key) {
+        if (EntryClass.isReservedKey(key)) {
+            throw new FormatException("a routing key starts with 'auditlog:', which is reserved for the gateway's own entries");
+        }
+        return key;
+    }
+
     private static void addKey(List<Bytes> keys, String text, Consumer<String> missingKeys) {
         try {
             Bytes key = JsonRecords.encodeKey(text);
             FormatException.checkRange("key length in bytes", key.length(), 0, Limits.MAX_KEY_BYTES);
-            keys.add(key);
+            keys.add(checkUnreserved(key));
         } catch (FormatException e) {
             missingKeys.accept(String.valueOf(e.getMessage()));
         }

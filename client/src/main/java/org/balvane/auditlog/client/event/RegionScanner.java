@@ -64,9 +64,12 @@ final class RegionScanner {
 
     /** Returns disjoint regions in the order of their offsets. */
     static List<Region> findRegions(Bytes record, ExtractionBudget budget) {
+        if (!EntryClass.mayHoldEvent(record)) {
+            return List.of();
+        }
         // In this encoding, the index of a character is the offset of its byte.
         String text = new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1);
-        return EntryClass.mayHoldEvent(text) ? new RegionScanner(record, budget, 0).scanText(text) : List.of();
+        return new RegionScanner(record, budget, 0).scanText(text);
     }
 
     private List<Region> scanText(String text) {

@@ -44,6 +44,16 @@ public enum EntryClass {
         return recordClass == KEYED_RECORD ? SOURCE_RECORD : recordClass;
     }
 
+    /** Returns whether {@code key} has the form of those under which a gateway appends its own notices. */
+    public static boolean isReservedKey(Bytes key) {
+        return key.startsWith(RESERVED_PREFIX);
+    }
+
+    /** Like {@link #mayHoldEvent(String)}, without a copy of {@code data}. */
+    public static boolean mayHoldEvent(Bytes data) {
+        return MarkerSearch.hasMarker(data);
+    }
+
     /** Returns false only if {@code text} holds no audit event, however malformed. */
     public static boolean mayHoldEvent(String text) {
         return text.contains("AuditEvent")
@@ -53,7 +63,7 @@ public enum EntryClass {
 
     /** A notice's key, a patient's URL and an HL7 identifier concern the lookups of other keys, so they are undeclared. */
     private static EntryClass classifyKey(Bytes key) {
-        if (key.startsWith(RESERVED_PREFIX)) {
+        if (isReservedKey(key)) {
             return key.equals(ACCESS_KEY) ? PATIENT_RECORD : UNDECLARED;
         }
         boolean isReference = key.startsWith(PATIENT_PREFIX);

@@ -28,8 +28,11 @@ public final class ReceiptJson {
     private static final int CACHED_CHECKPOINT_COUNT = 64;
     private static final String NOTE_PREFIX = ",\"checkpoint\":\"";
 
-    private final Map<CertifiedCheckpoint, byte[]> escapedNotes = new LinkedHashMap<>();
+    private final Map<CertifiedCheckpoint, byte[]> lineEndings = new LinkedHashMap<>();
     private final Map<String, CertifiedCheckpoint> checkpointsByEnding = new LinkedHashMap<>();
+
+    /** The part of the last written line that precedes its checkpoint, which is ASCII. */
+    private final StringBuilder lineStart = new StringBuilder();
 
     /** By position in the proof. Consecutive receipts differ only in the first few hashes. */
     private final @Nullable ProofHash[] lastHashes = new ProofHash[MerkleProofs.MAX_PROOF_LENGTH];
@@ -53,30 +56,28 @@ public final class ReceiptJson {
 
     /** Writes one line, with its newline. {@code chain} must include the epoch of the receipt's checkpoint. */
     public void write(Receipt receipt, ConfigurationChain chain, OutputStream output) throws IOException {
-        StringBuilder prefix = new StringBuilder(2048)
-                .append("{\"shard\":")
+        lineStart.setLength(0);
+        lineStart.append("{\"shard\":")
                 .append(receipt.getShard())
                 .append(",\"index\":")
                 .append(receipt.index())
                 .append(",\"leaf\":\"")
                 .append(receipt.leaf().encode().toBase64())
                 .append("\",\"proof\":[");
-        String separator = "\"";
         for (int level = 0; level < receipt.proof().size(); level++) {
-            prefix.append(separator)
+            lineStart.append(level == 0 ? "\"" : ",\"")
                     .append(formatHash(level, receipt.proof().get(level)))
                     .append('"');
-            separator = ",\"";
         }
-        byte[] note = escapedNotes.get(receipt.certified());
-        if (note == null) {
-            note = JsonStringEncoder.getInstance().quoteAsUTF8(SignedNote.format(receipt.certified(), chain));
-            putBounded(escapedNotes, receipt.certified(), note);
+        byte[] ending = lineEndings.get(receipt.certified());
+        if (ending == null) {
+            String note = new String(
+                    JsonStringEncoder.getInstance().quoteAsCharArray(SignedNote.format(receipt.certified(), chain)));
+            ending = ("]" + NOTE_PREFIX + note + "\"}\n").getBytes(StandardCharsets.UTF_8);
+            putBounded(lineEndings, receipt.certified(), ending);
         }
-        output.write(Bytes.fromUtf8(prefix.append(']').append(NOTE_PREFIX).toString())
-                .array());
-        output.write(note);
-        output.write(new byte[] {'"', '}', '\n'});
+        output.write(lineStart.toString().getBytes(StandardCharsets.ISO_8859_1));
+        output.write(ending);
     }
 
     /**

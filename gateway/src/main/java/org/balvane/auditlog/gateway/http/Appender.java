@@ -34,6 +34,7 @@ import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.format.json.UnkeyedNotice;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.GatewayFiles;
+import org.balvane.auditlog.gateway.RecordRouter;
 import org.balvane.auditlog.gateway.store.DeliveryRejection;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
@@ -237,6 +238,7 @@ public final class Appender {
 
     /** {@code identity} is null unless the entry can be retried. */
     private Entry sealEntry(KeyedRecord record, Entry entry, @Nullable Hash identity) {
+        RecordRouter.checkUnreserved(entry.key());
         if (files.settings().plaintext() && Entry.isSealed(entry.data())) {
             throw new FormatException(SEALED_PREFIX_PROBLEM);
         }

@@ -208,6 +208,43 @@ class GatewayHttpIT {
     }
 
     @Test
+    void appendsNothingUnderAKeyOfTheGatewaysOwnEntries() throws Exception {
+        String[] headers = {"Content-Type", NDJSON, "Routing-Key", "auditlog:gap"};
+        String record = "{\"forged\":\"auditlog:access\"}";
+        String pointerPath = "/v1/batches?key_pointer=/forged";
+
+        expectProblem(gateway.post("/v1/entries", record, headers), 400, "reserved");
+        expectProblem(gateway.post("/v1/batches", record, headers), 400, "reserved");
+        expectProblem(gateway.post(pointerPath, record, "Content-Type", NDJSON), 400, "reserved");
+        assertThat(gateway.post(pointerPath + "&on_invalid=save", record, "Content-Type", NDJSON, "Routing-Key", "auditlog")
+                        .statusCode())
+                .isEqualTo(200);
+
+        assertThat(gateway.readOwnEntries("auditlog")).containsExactly(record);
+        assertThat(gateway.readOwnEntries("auditlog:access")).doesNotContain(record);
+        assertThat(gateway.readOwnEntries("auditlog:gap")).doesNotContain(record);
+    }
+
+    @Test
+    void pagesThroughEveryShard() throws Exception {
+        String records = IntStream.range(0, 25_000)
+                .mapToObj(number -> "{\"page\":" + number % 50 + "}\n")
+                .collect(Collectors.joining());
+        assertThat(gateway.post("/v1/batches?key_pointer=/page", records, "Content-Type", NDJSON).statusCode())
+                .isEqualTo(200);
+        List<JsonNode> expected = gateway.readAllEntries();
+
+        for (int shard = 0; shard < 2; shard++) {
+            int expectedShard = shard;
+            assertThat(gateway.pageThroughShard(shard))
+                    .hasSizeGreaterThan(10_000)
+                    .startsWith(expected.stream()
+                            .filter(entry -> entry.get("shard").asInt() == expectedShard)
+                            .toArray(JsonNode[]::new));
+        }
+    }
+
+    @Test
     void appendsNothingOfABadBatchAndNamesTheLine() throws Exception {
         String[] headers = {"Content-Type", NDJSON, "Routing-Key", "bad"};
 

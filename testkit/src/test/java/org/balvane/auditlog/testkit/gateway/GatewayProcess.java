@@ -225,6 +225,17 @@ final class GatewayProcess implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns the entries of {@code shard} by HTTP requests of the largest size, until one is empty. Each may append an access entry. */
+    List<JsonNode> pageThroughShard(int shard) throws Exception {
+        List<JsonNode> entries = new ArrayList<>();
+        for (boolean hasMore = true; hasMore; ) {
+            HttpResponse<String> page = get("reader", "/v1/shards/" + shard + "/entries?limit=10000&from=" + entries.size());
+            assertThat(page.statusCode()).as(page.body()).isEqualTo(200);
+            hasMore = entries.addAll(page.body().lines().map(JSON::readTree).toList());
+        }
+        return entries;
+    }
+
     /** Returns the opened data of this member's entries with routing key {@code key}, in log order. */
     List<String> readOwnEntries(String key) throws Exception {
         return readAllEntries().stream()
