@@ -65,10 +65,12 @@ public record RecordRouter(
 
         /** Returns the length of the data under all keys. */
         public long computeStoredLength() {
-            return keys.stream()
-                    .map(references::get)
-                    .mapToLong(reference -> reference == null ? content.getLength() : reference.length())
-                    .sum();
+            long length = 0;
+            for (Bytes key : keys) {
+                Bytes reference = references.get(key);
+                length += reference == null ? content.getLength() : reference.length();
+            }
+            return length;
         }
     }
 
@@ -92,6 +94,12 @@ public record RecordRouter(
      */
     public Routing routeRecord(Bytes record, JsonNode value, @Nullable Bytes senderKey) {
         Extraction extraction = extractor.apply(record);
+        if (keyPointer == null && extraction.events().isEmpty()) {
+            // The common case needs none of the collections below.
+            List<Bytes> keys = senderKey == null ? List.of() : List.of(senderKey);
+            AuditEvent content = new AuditEvent(List.of(record), record, List.of());
+            return new Routing(List.of(new Part(content, keys, senderKey, Map.of(), false)), List.of());
+        }
         List<AuditEvent> contents = listContents(record, extraction);
         Set<String> missingKeys = new LinkedHashSet<>();
         List<Bytes> recordKeys = selectKeys(value, missingKeys::add);
@@ -188,7 +196,8 @@ public record RecordRouter(
     /** Returns {@code key}, or throws if an entry under it would pass for one of the gateway's own notices. */
     public static Bytes checkUnreserved(Bytes key) {
         if (EntryClass.isReservedKey(key)) {
-            throw new FormatException("a routing key starts with 'auditlog:', which is reserved for the gateway's own entries");
+            throw new FormatException(
+                    "a routing key starts with 'auditlog:', which is reserved for the gateway's own entries");
         }
         return key;
     }

@@ -19,6 +19,8 @@ public final class SpooledSeal {
             .writeRaw(Entry.SEALED_PREFIX)
             .toBytes();
 
+    private static final int HEADER_LENGTH = PREFIX.length() + Author.ID_LENGTH + Primitives.KEY_LENGTH;
+
     public static final int SALT_LENGTH = SealedData.SALT_LENGTH;
 
     private SpooledSeal() {}
@@ -26,7 +28,7 @@ public final class SpooledSeal {
     /** Returns the salt of {@code entry}, which is spooled or stored, or null if it is not sealed. */
     public static @Nullable Bytes findSalt(Entry entry) {
         Bytes data = entry.data();
-        int offset = data.startsWith(PREFIX) ? PREFIX.length() + Author.ID_LENGTH + Primitives.KEY_LENGTH : 0;
+        int offset = data.startsWith(PREFIX) ? HEADER_LENGTH : 0;
         try {
             return SealedData.parse(data.slice(offset, data.length() - offset)).salt();
         } catch (FormatException _) {
@@ -37,7 +39,7 @@ public final class SpooledSeal {
     static Entry encodeEntry(Entry sealed, Bytes authorId, Bytes transferKey) {
         return new Entry(
                 sealed.key(),
-                new Encoder(64 + sealed.data().length())
+                new Encoder(HEADER_LENGTH + sealed.data().length())
                         .writeRaw(PREFIX)
                         .writeRaw(authorId)
                         .writeRaw(transferKey)

@@ -57,7 +57,8 @@ public final class ReceiptJson {
     /** Writes one line, with its newline. {@code chain} must include the epoch of the receipt's checkpoint. */
     public void write(Receipt receipt, ConfigurationChain chain, OutputStream output) throws IOException {
         lineStart.setLength(0);
-        lineStart.append("{\"shard\":")
+        lineStart
+                .append("{\"shard\":")
                 .append(receipt.getShard())
                 .append(",\"index\":")
                 .append(receipt.index())
@@ -65,7 +66,8 @@ public final class ReceiptJson {
                 .append(receipt.leaf().encode().toBase64())
                 .append("\",\"proof\":[");
         for (int level = 0; level < receipt.proof().size(); level++) {
-            lineStart.append(level == 0 ? "\"" : ",\"")
+            lineStart
+                    .append(level == 0 ? "\"" : ",\"")
                     .append(formatHash(level, receipt.proof().get(level)))
                     .append('"');
         }

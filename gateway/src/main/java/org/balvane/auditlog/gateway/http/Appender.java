@@ -51,6 +51,7 @@ public final class Appender {
             "a plaintext entry starts with the bytes " + Entry.SEALED_PREFIX.toHex() + ", which mark a sealed entry";
 
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
+    private static final int TYPICAL_KEY_BYTES = 48;
     private static final String UNSAFE_RETRY_ADVICE =
             "A retry appends the records without an id again, because the request has no " + IDEMPOTENCY_KEY;
 
@@ -373,7 +374,7 @@ public final class Appender {
             return null;
         }
         FormatException.checkRange("the length of " + IDEMPOTENCY_KEY, key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
-        Encoder routingKeys = new Encoder();
+        Encoder routingKeys = new Encoder(TYPICAL_KEY_BYTES * records.size());
         List<Entry> hashedEntries = new ArrayList<>(records.size());
         for (KeyedRecord record : records) {
             routingKeys.writeU32(record.entries().size());

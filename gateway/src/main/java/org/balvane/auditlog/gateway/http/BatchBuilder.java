@@ -58,7 +58,9 @@ final class BatchBuilder {
                 records,
                 problems.getCount(),
                 problems.getFirstProblem(),
-                unkeyedIndexes.stream().mapToObj(records::get).toList());
+                unkeyedIndexes.isEmpty()
+                        ? List.of()
+                        : unkeyedIndexes.stream().mapToObj(records::get).toList());
     }
 
     /** Reserves the memory for parsing an oversize record. Only the trees of one record are alive at a time. */

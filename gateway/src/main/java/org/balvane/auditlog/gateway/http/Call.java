@@ -40,14 +40,17 @@ record Call(
 
     @Nullable
     Bytes findRoutingKey() {
-        return headers.contains(ROUTING_KEY) ? listRoutingKeys().getFirst() : null;
+        String header = headers.get(ROUTING_KEY);
+        return header == null ? null : encodeHeader(header);
     }
 
     List<Bytes> listRoutingKeys() {
-        // Netty maps each byte of a header to one character.
-        return headers.getAll(ROUTING_KEY).stream()
-                .map(header -> Bytes.wrap(header.getBytes(StandardCharsets.ISO_8859_1)))
-                .toList();
+        return headers.getAll(ROUTING_KEY).stream().map(Call::encodeHeader).toList();
+    }
+
+    /** Netty maps each byte of a header to one character. */
+    private static Bytes encodeHeader(String header) {
+        return Bytes.wrap(header.getBytes(StandardCharsets.ISO_8859_1));
     }
 
     /** Returns this call with the fields of its form as further query parameters. */

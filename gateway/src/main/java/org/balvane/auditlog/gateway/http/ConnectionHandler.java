@@ -177,6 +177,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         Router.Match match = router.match(current.request, current.reservation);
         current.caller = match.call().caller();
         RequestHeaders.check(current.request);
+        match.call().rawBody().expectLength(HttpUtil.getContentLength(current.request, 0L));
         // Anonymous callers must not be able to use up the budget, and health checks must pass when it is used up.
         if (!current.caller.isEmpty()) {
             current.reservation.add(REQUEST_OVERHEAD_BYTES);

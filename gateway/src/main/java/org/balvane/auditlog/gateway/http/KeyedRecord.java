@@ -27,7 +27,7 @@ record KeyedRecord(
     static KeyedRecord create(Bytes data, List<Bytes> keys, Bytes hashedKey, @Nullable Idempotency identity) {
         Entry hashedEntry = new Entry(hashedKey, data);
         return new KeyedRecord(
-                keys.isEmpty()
+                keys.isEmpty() || keys.equals(List.of(hashedKey))
                         ? List.of(hashedEntry)
                         : keys.stream()
                                 .distinct()
@@ -58,10 +58,11 @@ record KeyedRecord(
 
     /** Returns the length of the data under all keys but the first. */
     long computeCopiedLength() {
-        return entries.stream()
-                .skip(1)
-                .mapToLong(entry -> entry.data().length())
-                .sum();
+        long length = 0;
+        for (int index = 1; index < entries.size(); index++) {
+            length += entries.get(index).data().length();
+        }
+        return length;
     }
 
     @Nullable

@@ -20,9 +20,15 @@ final class RequestBody {
     private final MemoryBudget.Reservation reservation;
     private byte[] array = new byte[0];
     private int length;
+    private int firstCapacity;
 
     RequestBody(MemoryBudget.Reservation reservation) {
         this.reservation = reservation;
+    }
+
+    /** A body of {@code expectedLength} bytes gets its array in one step, unless it is long. */
+    void expectLength(long expectedLength) {
+        firstCapacity = (int) Math.min(expectedLength, Limits.MAX_ENTRY_BYTES / 4);
     }
 
     static void checkLength(long length) {
@@ -69,7 +75,7 @@ final class RequestBody {
     private void ensureCapacity(int needed) {
         checkLength(needed);
         if (needed > array.length) {
-            int capacity = Math.clamp(2L * array.length, needed, MAX_BYTES);
+            int capacity = Math.clamp(Math.max(firstCapacity, 2L * array.length), needed, MAX_BYTES);
             reservation.add((long) COPY_COUNT * (capacity - array.length));
             array = Arrays.copyOf(array, capacity);
         }

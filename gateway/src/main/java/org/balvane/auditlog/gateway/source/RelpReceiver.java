@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
@@ -33,9 +33,7 @@ final class RelpReceiver {
     private static final int MAX_HEADER_LENGTH = 2 * MAX_DIGIT_COUNT + MAX_COMMAND_LENGTH + 2;
     private static final Pattern HEADER = Pattern.compile("(\\d{1,9}) ([a-zA-Z]{1,32}) (\\d{1,9})");
     private static final Pattern SESSION_START = Pattern.compile("\\d{1,9} open \\d");
-    private static final Pattern ID_PREFIX = Pattern.compile("id=[!-~]{1,128} ");
-    private static final String PROCESS_FIELD = "process=";
-    private static final Pattern PROCESS_PREFIX = Pattern.compile(PROCESS_FIELD + "[!-~]{0,64} ");
+    private static final Pattern PREFIXES = Pattern.compile("(?:process=([!-~]{0,64}+) )?+(?:id=[!-~]{1,128}+ )?+");
     private static final Pattern LOSS_REPORT = Pattern.compile("(\\d{1,18})( [!-~]{1,128})?");
     private static final int MAX_OFFER_BYTES = 8 * 1024;
     private static final String SUCCESS = "200 OK";
@@ -104,19 +102,23 @@ final class RelpReceiver {
     }
 
     /** Returns the positions in the spool whose receipts show that the message is saved. */
-    private CompletableFuture<List<Position>> receiveMessage(InputStream data)
+    private CompletableFuture<List<Position>> receiveMessage(InputStream data, int length)
             throws IOException, InterruptedException {
-        String processPrefix =
-                new String(data.readNBytes(SyslogFrames.matchPrefix(data, PROCESS_PREFIX)), StandardCharsets.US_ASCII);
-        Bytes id = Bytes.wrap(data.readNBytes(SyslogFrames.matchPrefix(data, ID_PREFIX)));
-        SyslogConnection.Message message = connection.readMessage(data, id);
+        byte[] start = new byte[Math.min(length, SyslogFrames.MAX_PREFIX_LENGTH + Limits.MAX_ENTRY_BYTES + 1)];
+        var _ = data.readNBytes(start, 0, start.length);
+        Matcher prefixes = PREFIXES.matcher(
+                new String(start, 0, Math.min(length, SyslogFrames.MAX_PREFIX_LENGTH), StandardCharsets.ISO_8859_1));
+        var _ = prefixes.lookingAt();
+        String processId = prefixes.group(1);
+        int idOffset = processId == null ? 0 : prefixes.end(1) + 1;
+        Bytes id = Bytes.wrap(start, idOffset, prefixes.end() - idOffset);
+        SyslogConnection.Message message =
+                connection.readMessage(Bytes.wrap(start, prefixes.end(), start.length - prefixes.end()), data, id);
         readTrailer();
         boolean isEmpty = message.data().length() == 0;
-        if (!processPrefix.isEmpty() && (isEmpty || id.length() > 0)) {
+        if (processId != null && (isEmpty || id.length() > 0)) {
             hasProcessId = true;
-            connection.recordMessage(
-                    SyslogSession.State.RESUMABLE,
-                    processPrefix.substring(PROCESS_FIELD.length()).strip());
+            connection.recordMessage(SyslogSession.State.RESUMABLE, processId);
         } else if (!isEmpty) {
             // Without a process id, no later session shows whether the sender has kept its unacknowledged messages.
             connection.recordMessage(SyslogSession.State.UNRELIABLE, "");
@@ -124,10 +126,14 @@ final class RelpReceiver {
         if (isEmpty) {
             return NO_POSITIONS;
         }
-        Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
+        Idempotency identity = id.length() == 0
+                ? null
+                : Idempotency.computeForRecord(
+                        connection.getSubject(),
+                        new Encoder().write(id).write(message.hash().get()).toBytes());
         CompletableFuture<List<Position>> positions = new SourceBatch(context, SyslogListener.SOURCE)
                 .addRecord(connection.getKey(), message.data())
-                .submitOnce(id.length() == 0 ? null : Idempotency.computeForRecord(connection.getSubject(), identity));
+                .submitOnce(identity);
         return message.lastPart() == null
                 ? positions
                 : positions.thenCombine(
@@ -143,7 +149,7 @@ final class RelpReceiver {
         CompletableFuture<List<Position>> positions = NO_POSITIONS;
         String response;
         if (command.equals("syslog")) {
-            positions = receiveMessage(new BufferedInputStream(data, SyslogFrames.MAX_PREFIX_LENGTH));
+            positions = receiveMessage(data, length);
             response = SUCCESS;
         } else {
             String offers = new String(data.readNBytes(MAX_OFFER_BYTES), StandardCharsets.ISO_8859_1);

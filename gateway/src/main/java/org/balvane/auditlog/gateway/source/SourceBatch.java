@@ -61,12 +61,14 @@ final class SourceBatch {
         Routing routing = router.routeRecord(
                 data, router.keyPointer() == null ? MissingNode.getInstance() : parseRecord(data), key);
         routing.missingKeys().forEach(this::reportMissingKey);
-        long routedBytes = routing.parts().stream()
-                .mapToLong(
-                        part -> part.computeStoredLength() + (long) part.keys().size() * MAX_ENVELOPE_BYTES)
-                .sum();
+        long routedBytes = 0;
+        boolean hasOversizePart = false;
+        for (Part part : routing.parts()) {
+            routedBytes += part.computeStoredLength() + (long) part.keys().size() * MAX_ENVELOPE_BYTES;
+            hasOversizePart |= part.content().getLength() > Limits.MAX_ENTRY_BYTES;
+        }
         if ((routedBytes > data.length() + MAX_ENVELOPE_BYTES && byteCount + routedBytes > MAX_BYTES)
-                || routing.parts().stream().anyMatch(part -> part.content().getLength() > Limits.MAX_ENTRY_BYTES)) {
+                || hasOversizePart) {
             reportMissingKey(
                     "the copies for a record's routing keys exceed " + MAX_BYTES + " bytes or the limit of an entry");
             addEntry(key, data, EntryClass::classifySourceRecord);

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
@@ -24,7 +25,8 @@ final class SyslogConnection {
      * {@code hash} covers the bytes that were sent, also if {@code data} is the notice of an {@link OversizeRecord}. Only that has a
      * {@code lastPart}.
      */
-    record Message(Bytes data, Hash hash, @Nullable CompletableFuture<Position> lastPart) {}
+    record Message(
+            Bytes data, Supplier<Hash> hash, @Nullable CompletableFuture<Position> lastPart) {}
 
     private final Socket transport;
     private final SSLSocket socket;
@@ -110,12 +112,16 @@ final class SyslogConnection {
         socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
     }
 
-    /** Reads {@code frame} to its end. {@code id} is empty unless the sender has given the message one. */
-    Message readMessage(InputStream frame, Bytes id) throws IOException, InterruptedException {
-        byte[] start = frame.readNBytes(Limits.MAX_ENTRY_BYTES + 1);
+    /** Reads {@code frame}, a message without an id, to its end. */
+    Message readMessage(InputStream frame) throws IOException, InterruptedException {
+        return readMessage(Bytes.wrap(frame.readNBytes(Limits.MAX_ENTRY_BYTES + 1)), frame, Bytes.EMPTY);
+    }
+
+    /** Reads the {@code rest} of a message, which is empty unless {@code start} exceeds an entry. {@code id} is empty unless the sender has given one. */
+    Message readMessage(Bytes start, InputStream rest, Bytes id) throws IOException, InterruptedException {
         Message message;
-        if (start.length <= Limits.MAX_ENTRY_BYTES) {
-            message = new Message(Bytes.wrap(start), Hash.compute(Bytes.wrap(start)), null);
+        if (start.length() <= Limits.MAX_ENTRY_BYTES) {
+            message = new Message(start, () -> Hash.compute(start), null);
         } else {
             Bytes identity = new Encoder()
                     .writeString(subject)
@@ -129,8 +135,9 @@ final class SyslogConnection {
                     SyslogListener.SOURCE,
                     describeLocation(),
                     identity,
-                    new SequenceInputStream(new ByteArrayInputStream(start), frame));
-            message = new Message(record.notice(), record.hash(), record.lastPart());
+                    new SequenceInputStream(
+                            new ByteArrayInputStream(start.array(), start.offset(), start.length()), rest));
+            message = new Message(record.notice(), record::hash, record.lastPart());
         }
         messageNumber++;
         return message;

@@ -15,7 +15,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
@@ -240,7 +239,7 @@ final class SyslogListener {
         socket.setSoLinger(true, 0);
         SyslogFrames frames = new SyslogFrames(connection.getInput());
         for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {
-            connection.submitMessage(connection.readMessage(frame, Bytes.EMPTY));
+            connection.submitMessage(connection.readMessage(frame));
         }
         if (transportInput.hasEnded()) {
             throw new EOFException("the connection ended without a TLS close_notify alert");

@@ -62,6 +62,8 @@ public final class Database implements AutoCloseable {
     private static final long BLOCK_CACHE_BYTES = 64 << 20;
     private static final long WRITE_BACK_BYTES = 1 << 20;
     private static final Duration FREE_SPACE_POLL_INTERVAL = Duration.ofMillis(200);
+    /** The entries of this time are a small part of the reserve. A check for each would be a system call. */
+    private static final Duration RESERVE_CHECK_INTERVAL = Duration.ofMillis(1);
     /** The reserve of a small disk is 1 in this many bytes. */
     private static final int RESERVE_DIVISOR = 3;
     /** The writes that drain a spool may use all but 1 in this many bytes of the reserve. */
@@ -145,6 +147,9 @@ public final class Database implements AutoCloseable {
     private final SyncCountFile syncCountFile;
     private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
     private final AtomicBoolean hasDeletedEntries = new AtomicBoolean(true);
+    /** When a check began that has found the reserve free. */
+    private volatile long reserveCheckedNanos = System.nanoTime() - RESERVE_CHECK_INTERVAL.toNanos();
+
     private long syncCount;
 
     /**
@@ -206,7 +211,11 @@ public final class Database implements AutoCloseable {
 
     /** Must precede each write of new entries. The wait counts as a stall. */
     void waitForReserve() {
-        runTimed(() -> waitForFreeSpace(reservedBytes));
+        long nowNanos = System.nanoTime();
+        if (nowNanos - reserveCheckedNanos >= RESERVE_CHECK_INTERVAL.toNanos()) {
+            runTimed(() -> waitForFreeSpace(reservedBytes));
+            reserveCheckedNanos = nowNanos;
+        }
     }
 
     long getUnreservedBytes() {
@@ -242,6 +251,12 @@ public final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             throw convert(e);
         }
+    }
+
+    /** Like {@link #find}, and faster for an absent key, which RocksDB's binding otherwise reports by a C++ exception. */
+    @Nullable
+    Bytes findUnlikely(Table table, Bytes key) {
+        return rocks.keyMayExist(getHandle(table), key.toByteArray(), null) ? find(table, key) : null;
     }
 
     Bytes get(Table table, Bytes key) {

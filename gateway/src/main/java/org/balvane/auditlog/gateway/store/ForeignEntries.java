@@ -67,7 +67,7 @@ final class ForeignEntries {
     @Nullable
     Receipt findReceipt(Entry spooled) {
         Bytes salt = hasEntries ? SpooledSeal.findSalt(spooled) : null;
-        Bytes value = salt == null ? null : database.find(Table.REQUESTS, salt);
+        Bytes value = salt == null ? null : database.findUnlikely(Table.REQUESTS, salt);
         if (value == null) {
             return null;
         }

@@ -15,23 +15,34 @@ import org.balvane.auditlog.format.Hash;
  * @param earlierContentHash what release 0.2.0 stored for the same request, which covers one key of each record
  */
 public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash) {
+    private static final int TYPICAL_IDENTITY_BYTES = 80;
+
     /**
      * Identifies a record that holds a unique id by all of its {@code data}, so that a caller that reuses an id for
      * another record loses nothing. No request has the empty idempotency key.
      */
     public static Idempotency computeForRecord(String caller, Bytes data) {
-        return fromEncoded(new Encoder().writeString(caller).writeString("").write(Hash.compute(data)));
+        return fromEncoded(new Encoder(TYPICAL_IDENTITY_BYTES)
+                .writeString(caller)
+                .writeString("")
+                .write(Hash.compute(data)));
     }
 
     /** Identifies a record without an id by its {@code data} and by this record, which precedes it in its batch. */
     public Idempotency computeSuccessor(Bytes data) {
-        return fromEncoded(new Encoder().writeString("").write(keyHash).write(Hash.compute(data)));
+        return fromEncoded(new Encoder(TYPICAL_IDENTITY_BYTES)
+                .writeString("")
+                .write(keyHash)
+                .write(Hash.compute(data)));
     }
 
     /** Identifies the entry that stores this record under {@code routingKey}. */
     public Idempotency computeForKey(Bytes routingKey) {
-        return fromEncoded(
-                new Encoder().writeString("").writeString("key").write(keyHash).write(Hash.compute(routingKey)));
+        return fromEncoded(new Encoder(TYPICAL_IDENTITY_BYTES)
+                .writeString("")
+                .writeString("key")
+                .write(keyHash)
+                .write(Hash.compute(routingKey)));
     }
 
     /** Returns what identifies entry {@code ordinal} of this request or record at every gateway that knows the caller's {@code secret}. */
@@ -61,16 +72,27 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
     /** {@code entries} has one element for each record, and {@code routingKeys} encodes every key of each. */
     public static Idempotency compute(String caller, String idempotencyKey, List<Entry> entries, Bytes routingKeys) {
         MessageDigest content = Hash.createDigest();
-        entries.forEach(entry -> content.update(
-                new Encoder(entry.getEncodedLength()).write(entry).toBytes().asByteBuffer()));
+        for (Entry entry : entries) {
+            // The entry's encoding, without a copy of its data.
+            content.update(new Encoder(entry.getEncodedLength() - entry.data().length())
+                    .writeU16(entry.key().length())
+                    .writeRaw(entry.key())
+                    .writeU32(entry.data().length())
+                    .toBytes()
+                    .array());
+            content.update(
+                    entry.data().array(), entry.data().offset(), entry.data().length());
+        }
         Hash entriesHash = Hash.fromBytes(Bytes.wrap(content.digest()));
         return new Idempotency(
-                Hash.compute(new Encoder()
+                Hash.compute(new Encoder(TYPICAL_IDENTITY_BYTES)
                         .writeString(caller)
                         .writeString(idempotencyKey)
                         .toBytes()),
-                Hash.compute(
-                        new Encoder().write(entriesHash).writeRaw(routingKeys).toBytes()),
+                Hash.compute(new Encoder(TYPICAL_IDENTITY_BYTES)
+                        .write(entriesHash)
+                        .writeRaw(routingKeys)
+                        .toBytes()),
                 entriesHash);
     }
 }

@@ -40,7 +40,8 @@ final class RequestTable {
     /** Reads the database, which lacks the rows of the batch in progress. */
     @Nullable
     Row readRow(Idempotency idempotency) {
-        Bytes stored = database.find(Table.REQUESTS, idempotency.keyHash().toBytes());
+        Bytes stored =
+                database.findUnlikely(Table.REQUESTS, idempotency.keyHash().toBytes());
         return stored == null ? null : Decoder.decode(stored, Row::readFrom);
     }
 

@@ -37,8 +37,8 @@ public final class Spool {
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-    /** Half of the client's interval between bundles. On a fast disk each request would otherwise wake three threads. */
-    private static final Duration WRITE_INTERVAL = Duration.ofMillis(2);
+    /** The client's least interval between bundles. On a fast disk each request would otherwise wake three threads. */
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(4);
     /** A request with more entries reads its receipts back from the disk. */
     private static final int MAX_AWAITED_RECEIPT_COUNT = 4096;
 

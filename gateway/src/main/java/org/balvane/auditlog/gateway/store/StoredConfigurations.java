@@ -30,9 +30,12 @@ public final class StoredConfigurations {
 
     /** Returns the longest chain that is stored or that a client knows. */
     public ConfigurationChain getChain() {
-        return clients.stream()
-                .map(AuditLogClient::getConfigurations)
-                .reduce(chain, (first, second) -> second.getEpoch() > first.getEpoch() ? second : first);
+        ConfigurationChain longest = chain;
+        for (AuditLogClient client : clients) {
+            ConfigurationChain known = client.getConfigurations();
+            longest = known.getEpoch() > longest.getEpoch() ? known : longest;
+        }
+        return longest;
     }
 
     synchronized void saveNewEpochs() {

@@ -216,7 +216,13 @@ class GatewayHttpIT {
         expectProblem(gateway.post("/v1/entries", record, headers), 400, "reserved");
         expectProblem(gateway.post("/v1/batches", record, headers), 400, "reserved");
         expectProblem(gateway.post(pointerPath, record, "Content-Type", NDJSON), 400, "reserved");
-        assertThat(gateway.post(pointerPath + "&on_invalid=save", record, "Content-Type", NDJSON, "Routing-Key", "auditlog")
+        assertThat(gateway.post(
+                                pointerPath + "&on_invalid=save",
+                                record,
+                                "Content-Type",
+                                NDJSON,
+                                "Routing-Key",
+                                "auditlog")
                         .statusCode())
                 .isEqualTo(200);
 
@@ -228,9 +234,10 @@ class GatewayHttpIT {
     @Test
     void pagesThroughEveryShard() throws Exception {
         String records = IntStream.range(0, 25_000)
-                .mapToObj(number -> "{\"page\":" + number % 50 + "}\n")
+                .mapToObj(number -> "{\"page\":\"page-" + number % 50 + "\"}\n")
                 .collect(Collectors.joining());
-        assertThat(gateway.post("/v1/batches?key_pointer=/page", records, "Content-Type", NDJSON).statusCode())
+        assertThat(gateway.post("/v1/batches?key_pointer=/page", records, "Content-Type", NDJSON)
+                        .statusCode())
                 .isEqualTo(200);
         List<JsonNode> expected = gateway.readAllEntries();
 

@@ -229,7 +229,8 @@ final class GatewayProcess implements AutoCloseable {
     List<JsonNode> pageThroughShard(int shard) throws Exception {
         List<JsonNode> entries = new ArrayList<>();
         for (boolean hasMore = true; hasMore; ) {
-            HttpResponse<String> page = get("reader", "/v1/shards/" + shard + "/entries?limit=10000&from=" + entries.size());
+            HttpResponse<String> page =
+                    get("reader", "/v1/shards/" + shard + "/entries?limit=10000&from=" + entries.size());
             assertThat(page.statusCode()).as(page.body()).isEqualTo(200);
             hasMore = entries.addAll(page.body().lines().map(JSON::readTree).toList());
         }
