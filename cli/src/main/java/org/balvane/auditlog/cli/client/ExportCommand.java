@@ -26,7 +26,6 @@ import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.Opener;
-import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
@@ -67,8 +66,13 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--member",
             paramLabel = "M",
-            description = "The member's number (default: that of the cursor or the client).")
-    private @Nullable Integer member;
+            description = "The member's name or number (default: that of the cursor or the client).")
+    private @Nullable String member;
+
+    @Option(
+            names = "--allow-closed",
+            description = "Print the entries that no identity opens as ciphertext, instead of stopping before them.")
+    private boolean allowsClosed;
 
     @Option(
             names = "--skip-to",
@@ -98,7 +102,9 @@ public final class ExportCommand implements Callable<Integer> {
         ExportCursor cursor = Files.exists(cursorFile)
                 ? ExportCursor.read(cursorFile, source.getConfigurations())
                 : ExportCursor.createStart(source.fetchConfigurations(0, Integer.MAX_VALUE), selectMember(source));
-        if (member != null && member != cursor.member()) {
+        if (member != null
+                && !member.equals(cursor.memberName())
+                && !member.equals(Integer.toString(cursor.member()))) {
             throw new FormatException(
                     "--member is " + member + ", but " + cursorFile + " is of member " + cursor.member());
         }
@@ -111,19 +117,23 @@ public final class ExportCommand implements Callable<Integer> {
             ConfigurationChain chain = source.fetchConfigurations(shard, Integer.MAX_VALUE);
             long firstIndex = ReadOptions.from(first.getValue()).firstIndex();
             if (firstIndex > findNextIndex(chain, cursor, shard)) {
+                if (source.readEntry(shard, firstIndex) == null && source.readEntry(shard, firstIndex - 1) == null) {
+                    throw new FormatException(
+                            "--skip-to is " + shard + "=" + firstIndex + ", but that shard ends before this index");
+                }
                 cursor = cursor.withPosition(shard, new Position(firstIndex, chain.getEpoch()));
             }
         }
         return cursor;
     }
 
-    private int selectMember(LogSource source) {
+    private String selectMember(LogSource source) {
         if (member != null) {
             return member;
         }
         if (source instanceof ClusterSource cluster
                 && !(cluster.client().getConfig().getIdentity() instanceof Identity.Auditor)) {
-            return cluster.client().getConfig().getHomeMember();
+            return Integer.toString(cluster.client().getConfig().getHomeMember());
         }
         throw new FormatException("expected --member, since a new cursor for an archive or an auditor has no default");
     }
@@ -197,18 +207,20 @@ public final class ExportCommand implements Callable<Integer> {
         return chain.computeRetainedSize(shard, position.epoch(), position.nextIndex());
     }
 
-    /** Reads the identities again for each page, so that a feed follows their rotation. Without any, it would pass on only ciphertext. */
-    private static Opener loadOpener(KeyRing keys, List<LogEntry> entries) throws IOException {
+    /** Reads the identities again for each page, so that a feed follows their rotation. */
+    private Opener loadOpener(KeyRing keys, List<LogEntry> entries) throws IOException {
         if (entries.stream().noneMatch(entry -> Entry.isSealed(entry.getData()))) {
             return Opener.EMPTY;
         }
-        for (SealingDirectory directory : keys.directories()) {
-            if (directory.hasIdentity()) {
-                return keys.createOpener();
+        Opener opener = keys.createOpener();
+        for (LogEntry entry : entries) {
+            if (!allowsClosed && opener.isClosed(entry.getData())) {
+                throw new FormatException("shard " + entry.getShard() + ", index " + entry.getIndex()
+                        + " is sealed; expected an identity that opens it in the client's or a --sealing-directory,"
+                        + " or --allow-closed");
             }
         }
-        throw new FormatException(
-                "the member's entries are sealed; expected an identity in the client's or a --sealing-directory");
+        return opener;
     }
 
     private void closeOnSignal(ExportOutput output) {

@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.json.Json;
 
 /**
@@ -20,14 +22,19 @@ record ExportCursor(int version, String genesisHash, int member, String memberNa
     /** Every entry of the member before {@code nextIndex} has been printed, as the log was in {@code epoch}. */
     record Position(long nextIndex, int epoch) {}
 
-    static ExportCursor createStart(ConfigurationChain chain, int member) {
-        FormatException.checkRange(
-                "--member", member, 0, chain.getNewest().members().size() - 1);
+    static ExportCursor createStart(ConfigurationChain chain, String nameOrNumber) {
+        List<Member> members = chain.getNewest().members();
+        int member = IntStream.range(0, members.size())
+                .filter(number -> nameOrNumber.equals(members.get(number).name())
+                        || nameOrNumber.equals(Integer.toString(number)))
+                .findFirst()
+                .orElseThrow(() -> new FormatException("--member is '" + nameOrNumber
+                        + "'; expected a member's name or a number below " + members.size()));
         return new ExportCursor(
                 Domain.FORMAT_VERSION,
                 chain.getGenesisHash().toString(),
                 member,
-                chain.getNewest().members().get(member).name(),
+                members.get(member).name(),
                 Collections.nCopies(chain.getNewest().shardCount(), new Position(0, 0)));
     }
 

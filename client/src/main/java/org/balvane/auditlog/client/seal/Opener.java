@@ -70,6 +70,15 @@ public final class Opener {
         }
     }
 
+    /** Returns whether {@link #open} would find the stored {@code data} closed, without decrypting it. */
+    public boolean isClosed(Bytes data) {
+        try {
+            return Entry.isSealed(data) && findEntryKey(SealedData.parse(data)) == null;
+        } catch (FormatException _) {
+            return false;
+        }
+    }
+
     /** Returns the key of this one entry, or null if it is not sealed for any identity. */
     @Nullable
     Bytes findEntryKey(SealedData sealed) {

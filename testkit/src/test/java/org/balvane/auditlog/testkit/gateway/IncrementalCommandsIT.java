@@ -43,6 +43,20 @@ final class IncrementalCommandsIT {
             assertThat(Auditlog.runSuccessfully("export", "--client", client, "--cursor", cursor))
                     .isEmpty();
 
+            assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor, "--skip-to", "1=20000")
+                            .expectExitCode(2)
+                            .errors())
+                    .contains("ends before");
+            List<Object> ofOtherMember = new ArrayList<>(
+                    List.of("export", "--client", client, "--cursor", root.resolve("other"), "--member", "member-1"));
+            Auditlog.Result closed = Auditlog.run(ofOtherMember.toArray()).expectExitCode(2);
+            assertThat(closed.output()).isEmpty();
+            assertThat(closed.errors()).contains("index 0 is sealed");
+            ofOtherMember.add("--allow-closed");
+            assertThat(Auditlog.runSuccessfully(ofOtherMember.toArray()).lines())
+                    .hasSize(20)
+                    .allMatch(line -> line.contains("\"closed\""));
+
             Path feed = root.resolve("feed");
             Process terminated = startFollower(client, cursor, feed);
             try {
