@@ -43,7 +43,15 @@ def _parse_problem(body: bytes) -> tuple[str, bool]:
 
 
 def _encode_record(record: bytes | str) -> bytes:
+    if not isinstance(record, bytes | str):
+        raise TypeError(f"a record is a {type(record).__name__}; expected bytes or str, such as a result of json.dumps")
     return record.encode() if isinstance(record, str) else record
+
+
+def _encode_header(name: str, value: str) -> bytes:
+    if not value or value != value.strip(" \t") or any(character in value for character in "\r\n\0"):
+        raise ValueError(f"{name} is {value!r}; expected one line without the surrounding white space, which HTTP removes")
+    return value.encode()
 
 
 class Gateway:
@@ -118,11 +126,9 @@ class Gateway:
         self, path: str, content_type: str, records: list[bytes], key: str | None, idempotency_key: str | None
     ) -> list[Disclosure]:
         idempotency_key = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
-        headers = {"Content-Type": content_type.encode(), "Idempotency-Key": idempotency_key.encode()}
+        headers = {"Content-Type": content_type.encode(), "Idempotency-Key": _encode_header("idempotency_key", idempotency_key)}
         if key is not None:
-            if not key or key != key.strip(" \t"):
-                raise ValueError(f"key is {key!r}; expected text without the surrounding white space, which HTTP removes")
-            headers["Routing-Key"] = key.encode()
+            headers["Routing-Key"] = _encode_header("key", key)
         lines = self._send_request("POST", path + "?disclose=true", b"\n".join(records), headers, idempotency_key).splitlines()
         try:
             disclosures = [verify_disclosure(line, self._verifier) for line in lines]

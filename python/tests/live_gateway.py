@@ -139,3 +139,6 @@ class LiveGatewayTest(unittest.TestCase):
         with create_gateway(token="0" * 64) as gateway, self.assertRaisesRegex(GatewayError, "401"):
             gateway.append_record("a")
         self.assertRaisesRegex(ValueError, r"lines\[1\]", self.gateway.append_lines, ["a", "b\nc"])
+        self.assertRaisesRegex(ValueError, "one line", self.gateway.append_record, "a", key="a\nb")
+        self.assertRaisesRegex(TypeError, "json.dumps", self.gateway.append_record, {"a": 1})
+        self.assertEqual(self.gateway.append_record("after bad input").data, b"after bad input")
