@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
@@ -44,7 +45,11 @@ import tools.jackson.dataformat.csv.CsvWriteFeature;
 
 /** The privacy officer's page: who accessed what and when, as a table, as CSV and with proofs. The template escapes every value. */
 public final class AccountingPage {
-    static final List<String> FIELDS = List.of("patient", "agent", "first_day", "last_day", "zone");
+    static final List<String> FIELDS = List.of("patient", "agent", "first_day", "last_day", "zone", "exclude_source");
+
+    /** A person's name, or a reference in the wrong case. A distinguished name or an HL7 id may have spaces too. */
+    private static final Pattern MISTAKEN_AGENT =
+            Pattern.compile("[^=^|/\\\\]*\\s[^=^|/\\\\]*|(?!Practitioner/)(?i:practitioner/).*");
 
     private static final Template TEMPLATE = Mustache.compiler()
             .defaultValue("")
@@ -194,6 +199,13 @@ public final class AccountingPage {
             parameters.put("patient", List.of(getField(call, "patient")));
         }
         String agents = getField(call, "agent");
+        if (!agents.contains("=")
+                && Stream.of(agents.split(","))
+                        .anyMatch(value -> MISTAKEN_AGENT.matcher(value.strip()).matches())) {
+            throw new FormatException(
+                    "the practitioner is '" + agents
+                            + "', but only ids are searched, and exactly; write Practitioner/ID, or |ID for a user id with spaces");
+        }
         if (!agents.isEmpty()) {
             // The whole text may be one id, such as a distinguished name with commas.
             parameters.put("agent", List.of(agents.replaceAll("[,\\\\]", "\\\\$0") + "," + agents));
@@ -201,6 +213,12 @@ public final class AccountingPage {
         if (parameters.isEmpty()) {
             throw new FormatException("enter a patient, a practitioner or both");
         }
+        parameters.put(
+                "exclude_source",
+                Stream.of(getField(call, "exclude_source").split(","))
+                        .map(String::strip)
+                        .filter(source -> !source.isEmpty())
+                        .toList());
         // FHIR takes a bare value for an id, so a record number would give a complete and empty answer.
         if (Stream.of(getField(call, "patient").split(",", -1))
                 .anyMatch(value -> value.strip().matches("[^/|:^]+"))) {

@@ -43,6 +43,10 @@ public final class FhirSearch {
     }
 
     Reply findEvents(Call call) throws InterruptedException {
+        String format = Objects.requireNonNullElse(call.findParameter("_format"), "json");
+        if (!format.contains("json")) {
+            throw new FormatException("_format is '" + format + "'; expected json");
+        }
         boolean isDescending = selectValue(call, "_sort", "date", "-date").equals("-date");
         int count = selectValue(call, "_summary", "false", "count").equals("count")
                 ? 0

@@ -55,7 +55,7 @@ final class FhirSearchRequest {
         List<Bytes> keys = Stream.concat(
                         references.stream()
                                 .flatMap(value -> splitAlternatives("patient", value).stream())
-                                .map(value -> value.matches("[A-Za-z0-9.-]+") ? "Patient/" + value : value),
+                                .map(FhirSearchRequest::normalizePatient),
                         identifiers.stream().flatMap(value -> splitAlternatives("patient.identifier", value).stream()))
                 .map(value -> value.startsWith("|") ? value.substring(1) : value)
                 .map(Bytes::fromUtf8)
@@ -71,6 +71,17 @@ final class FhirSearchRequest {
                 .withMembers(
                         parameters.getOrDefault("member", List.of(ownMember)).toArray(String[]::new))
                 .withExcludedSources(listValues(parameters, "exclude_source").toArray(String[]::new));
+    }
+
+    /** No event has a patient such as {@code patient/17} or a person's name, so the answer would be complete and empty. */
+    private static String normalizePatient(String value) {
+        if (value.matches("[^/|:^\\s]+")) {
+            return "Patient/" + value;
+        }
+        if (!value.matches("urn:.*|.*[|^].*") && !PatientId.parse(value).key().startsWith("Patient/")) {
+            throw new FormatException("patient is '" + value + "'; expected Patient/ID, its URL, or SYSTEM|VALUE");
+        }
+        return value;
     }
 
     /** An entity that ATNA names by an HL7 identifier is converted to {@code SYSTEM|VALUE}. */

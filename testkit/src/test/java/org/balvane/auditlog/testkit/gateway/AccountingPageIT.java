@@ -93,6 +93,27 @@ final class AccountingPageIT {
     }
 
     @Test
+    void theVerdictCanLeaveOutASourceWithoutPatientKeys() throws Exception {
+        try (GatewayProcess other = new GatewayProcess(cluster, 2, "http.timeout_seconds = 60").start()) {
+            assertThat(other.post("/v1/entries", "a door opened", "Routing-Key", "doors")
+                            .statusCode())
+                    .isEqualTo(201);
+
+            assertThat(Jsoup.parse(submitForm(other, "patient=Patient%2F17").body())
+                            .select("#verdict")
+                            .text())
+                    .startsWith("Incomplete")
+                    .contains("doors");
+            assertThat(Jsoup.parse(submitForm(other, "patient=Patient%2F17&exclude_source=doors")
+                                    .body())
+                            .select("#verdict")
+                            .text())
+                    .startsWith("Complete")
+                    .contains("doors");
+        }
+    }
+
+    @Test
     void theDaysAreThoseOfTheChosenZone() throws Exception {
         Document page = Jsoup.parse(
                 submitForm("agent=Practitioner%2F4&first_day=2026-03-02&last_day=2026-03-02&zone=Pacific%2FKiritimati")
@@ -231,6 +252,9 @@ final class AccountingPageIT {
     @CsvSource({
         "patient=&agent=, enter a patient",
         "patient=17, write Patient/ID",
+        "patient=patient%2F17, expected Patient/ID",
+        "agent=Dr.+Miller, only ids are searched",
+        "agent=practitioner%2F4, only ids are searched",
         "agent=4&zone=Mars, zone is 'Mars'",
         "agent=4&first_day=2026-03-05&last_day=2026-03-01, expected a later end"
     })

@@ -210,6 +210,8 @@ final class FhirSearchIT {
             agent=a,;                     agent has an empty value
             pateint=17;                   unknown query parameter 'pateint'
             member=nobody;                nobody
+            _format=xml;                  _format is 'xml'
+            patient=patient/17;           expected Patient/ID
             _sort=agent;                  _sort is 'agent'
             _page=1;                      _page is malformed
             """)
