@@ -1,9 +1,6 @@
 package main
 
-const (
-	complaintCapacity     = 4
-	complaintRefillPeriod = 1800
-)
+const complaintRefillPeriod = 1800
 
 // applyComplaintRule returns whether a complaint among the records of a block ends its term, and charges the first such one.
 func (r *reputation) applyComplaintRule(header *blockHeader, p *payload) bool {
@@ -13,8 +10,8 @@ func (r *reputation) applyComplaintRule(header *blockHeader, p *payload) bool {
 			continue
 		}
 		m := &r.members[complaint.observer]
-		if r.window > r.termStartWindow && m.fullBudgetWindow-r.window <= (complaintCapacity-1)*complaintRefillPeriod {
-			m.fullBudgetWindow = max(m.fullBudgetWindow, r.window) + complaintRefillPeriod
+		if r.window > r.termStartWindow && m.fullBudgetWindow <= r.window {
+			m.fullBudgetWindow = r.window + complaintRefillPeriod
 			return true
 		}
 	}

@@ -5,14 +5,11 @@ import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 
 /**
- * How many terms one member may end by a complaint, which nobody can check. A complaint is a report that calls the current leader slow.
+ * Lets one member end one term an hour by a complaint, which nobody can check. A complaint is a report that calls the current leader slow.
  *
- * @param fullWindow the first scoring window in which the budget is full
+ * @param fullWindow the first scoring window in which the member may complain again
  */
-public record ComplaintBudget(long fullWindow) implements Encodable {
-    /** The ring of a shard without a lottery has at most this many faulty members in a row. */
-    public static final int CAPACITY = 4;
-
+record ComplaintBudget(long fullWindow) implements Encodable {
     /** At least an hour. */
     static final int REFILL_WINDOW_COUNT = 1800;
 
@@ -23,11 +20,11 @@ public record ComplaintBudget(long fullWindow) implements Encodable {
     }
 
     boolean isAvailable(long window) {
-        return fullWindow - window <= (CAPACITY - 1) * REFILL_WINDOW_COUNT;
+        return fullWindow <= window;
     }
 
     ComplaintBudget withComplaint(long window) {
-        return new ComplaintBudget(Math.max(fullWindow, window) + REFILL_WINDOW_COUNT);
+        return new ComplaintBudget(window + REFILL_WINDOW_COUNT);
     }
 
     @Override

@@ -51,7 +51,7 @@ class ComplaintTest {
     }
 
     @Test
-    void budgetEndsFourTermsAndThenOneAnHour() {
+    void memberEndsOneTermAnHour() {
         List<Long> verdictWindows = new ArrayList<>();
         while (reports.getOpenWindow() < 4000) {
             if (complain(1) == Handover.VERDICT) {
@@ -63,7 +63,7 @@ class ComplaintTest {
                     .toList());
         }
 
-        assertThat(verdictWindows).containsExactly(1L, 2L, 3L, 4L, 1801L, 3601L);
+        assertThat(verdictWindows).containsExactly(1L, 1801L, 3601L);
         assertThat(chain.getState().acceptsComplaint(1)).isFalse();
         assertThat(chain.getState().acceptsComplaint(2)).isTrue();
     }

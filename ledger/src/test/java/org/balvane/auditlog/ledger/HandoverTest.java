@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -133,20 +134,23 @@ class HandoverTest {
         }
     }
 
-    @Test
-    void spacingDoublesWhileEveryLeaderIsSlowAndResetsAfterAHealthyPeriod() {
-        // The test outlasts the refill of a budget, so it needs a version without complaints.
-        cluster = TestCluster.createAtLedgerVersion(3, 4, 1);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void spacingDoublesWhileEveryLeaderIsSlowAndResetsAfterAHealthyPeriod(int ledgerVersion) {
+        cluster = TestCluster.createAtLedgerVersion(ledgerVersion, 4, 1);
         chain = new TestChain(cluster, 0);
         reports = new TestReports(cluster, chain);
         chain.startTerm(0);
-
+        // A slow report of a member with a budget would end the term at once.
+        MemberSet complainants = chain.getState().isActive(LedgerRule.COMPLAINTS) ? MemberSet.ofAll(4) : MemberSet.EMPTY;
+        reports.spendComplaints(complainants);
         List<Integer> termLengths = Stream.generate(() -> countWindowsUntilHandover(this::signSlowWindow))
                 .limit(7)
                 .toList();
         assertThat(termLengths).containsExactly(3, 30, 60, 120, 240, 480, 480);
 
         reports.appendWindows(960, MemberSet.EMPTY);
+        reports.spendComplaints(complainants);
         assertThat(countWindowsUntilHandover(this::signSlowWindow)).isEqualTo(3);
         assertThat(countWindowsUntilHandover(this::signSlowWindow)).isEqualTo(30);
     }

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.format.ClientCertificate;
 import java.util.Map;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.Escalation;
@@ -11,7 +13,7 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.ledger.LedgerState;
 
-/** Keeps one escalated bundle per home node, and times its inclusion. */
+/** Takes the bundles that peers call late. It keeps one escalated bundle per home node, and times its inclusion. */
 public final class CensorshipDetector {
     private final class OpenEscalation implements InclusionTimers.Claim {
         private final Escalation escalation;
@@ -83,20 +85,13 @@ public final class CensorshipDetector {
 
     /** An escalation replaces the sender's previous one only once a block carries that, which bounds the offers that one sender can cause. */
     public void onEscalation(int sender, Escalation escalation) {
-        Bundle bundle = escalation.bundle();
         OpenEscalation previous = escalationsBySender.get(sender);
         OpenEscalation next = new OpenEscalation(escalation);
         if ((sender != context.self && !peers.tryServe(sender, 0))
                 || (previous != null && previous.isOpen(tree.getTipState(votes.getTerm())))
-                || !context.getCommittee().hasSlot(bundle.getProducer().member())
-                || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES
+                || !context.getCommittee().hasSlot(escalation.bundle().getProducer().member())
                 || !next.isOpen(tree.getRoot())
-                || !forwarder.isAppendable(bundle.getProducer(), escalation.certificate())) {
-            return;
-        }
-        if (!bundle.isSignedBy(escalation.certificate().publicKey(), context.getCommittee())
-                || !bundle.routesTo(context.getCommittee())) {
-            context.reject(sender, "escalated " + bundle + " has an invalid signature or a key of another shard");
+                || !verifyBundle(sender, escalation.certificate(), escalation.bundle())) {
             return;
         }
         if (previous != null) {
@@ -106,7 +101,33 @@ public final class CensorshipDetector {
         timers.start(next);
     }
 
+    /** As the proxy of a member that has spent its complaint, forwards that member's bundle, and so sees for itself whether the leader takes it. */
+    public void onProxyForward(int sender, Forward forward) {
+        ClientCertificate certificate = forward.certificate();
+        if (certificate != null
+                && forward.bundle().getProducer().member() == sender
+                && tree.getRoot().isComplaintBudgetSpent(sender)
+                && peers.tryServe(sender, 0)
+                && verifyBundle(sender, certificate, forward.bundle())) {
+            var _ = forwarder.submit(certificate, forward.bundle());
+        }
+    }
+
     public void onCheckpoint() {
         escalationsBySender.values().removeIf(open -> !open.isOpen(tree.getRoot()));
+    }
+
+    /** Returns whether an honest leader takes {@code bundle} once it continues the log. */
+    private boolean verifyBundle(int sender, ClientCertificate certificate, Bundle bundle) {
+        if (bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES
+                || !forwarder.isAppendable(bundle.getProducer(), certificate)) {
+            return false;
+        }
+        boolean isValid = bundle.isSignedBy(certificate.publicKey(), context.getCommittee())
+                && bundle.routesTo(context.getCommittee());
+        if (!isValid) {
+            context.reject(sender, bundle + " has an invalid signature or a key of another shard");
+        }
+        return isValid;
     }
 }

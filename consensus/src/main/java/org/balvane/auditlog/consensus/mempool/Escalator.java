@@ -36,7 +36,7 @@ public final class Escalator {
     private long overdueSinceMillis;
     private long escalatedMillis = Context.NEVER;
 
-    private long ownExcessMillis = Context.NEVER;
+    private long maxExcessMillis = Context.NEVER;
 
     public Escalator(
             Context context,
@@ -63,9 +63,9 @@ public final class Escalator {
         this.detector = detector;
     }
 
-    /** Returns how far the longest wait of this node's own member exceeds a turnaround. Other members' clients must not spend its complaints. */
-    public long getOwnExcessMillis() {
-        return ownExcessMillis;
+    /** Returns how far the longest wait that the leader is to blame for exceeds a turnaround. */
+    public long getMaxExcessMillis() {
+        return maxExcessMillis;
     }
 
     public void tick() {
@@ -77,9 +77,9 @@ public final class Escalator {
                 .filter(backlog ->
                         isCurrent && !shares.isWaitingForTurn(backlog.getMember(), backlog.queuedAgeMillis()))
                 .toList();
-        ownExcessMillis = backlogs.stream()
-                .filter(backlog -> backlog.getMember() == context.self)
-                .mapToLong(this::getExcessMillis)
+        maxExcessMillis = backlogs.stream()
+                .mapToLong(backlog ->
+                        backlog.getMember() == context.self ? getExcessMillis(backlog) : getGuestExcessMillis(backlog))
                 .max()
                 .orElse(Context.NEVER);
         // Escalations would deepen an overload, so a member with a fair share needs none then.
@@ -104,6 +104,18 @@ public final class Escalator {
     private long getExcessMillis(Forwarder.Backlog backlog) {
         return (loadMeter.getLoad().isOwnLinkSaturated() ? backlog.sentAgeMillis() : backlog.queuedAgeMillis())
                 - getTurnaroundMillis(backlog);
+    }
+
+    /**
+     * Another member's clients can fill their window, so only their wait at the leader may spend this node's complaint. A member that has
+     * spent its own sends its bundles through proxies, and that detour uses up the reserve of a turnaround.
+     */
+    private long getGuestExcessMillis(Forwarder.Backlog backlog) {
+        long precedingBytes = forwarder.computePrecedingBytes(backlog.bundle().getEncodedLength());
+        return backlog.sentAgeMillis()
+                - (tree.getRoot().isComplaintBudgetSpent(backlog.getMember())
+                        ? timeouts.getSustainedTurnaroundMillis(precedingBytes)
+                        : timeouts.getTurnaroundMillis(precedingBytes));
     }
 
     private boolean isShardPaused() {
@@ -136,9 +148,7 @@ public final class Escalator {
                 / context.getOtherVoters().size();
         // A complaint restores the full rate, and a long escalation could fill a narrow leader's link before it
         // arrives.
-        boolean willComplain = producer.member() == context.self
-                && !loadMeter.getLoad().isOverloaded()
-                && tree.getRoot().acceptsComplaint(context.self);
+        boolean willComplain = !loadMeter.getLoad().isOverloaded() && tree.getRoot().acceptsComplaint(context.self);
         Escalation escalation = forwarder.createEscalation(
                 producer,
                 willComplain

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import org.balvane.auditlog.format.MemberSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -86,6 +87,8 @@ public final class Forwarder {
 
     private long totalWeight;
     private @Nullable Destination destination;
+    /** The peers that get a copy of each of the own member's bundles. */
+    private MemberSet proxies = MemberSet.EMPTY;
 
     public Forwarder(
             Context context,
@@ -137,6 +140,15 @@ public final class Forwarder {
         totalWeight += queued.getWeight();
         advance();
         return Admission.ACCEPTED;
+    }
+
+    /** Also sends the own member's bundles to {@code members}, which forward them like their clients'. */
+    public void setProxies(MemberSet members) {
+        if (!members.subtract(proxies).isEmpty()) {
+            // A new proxy needs the outstanding bundles too.
+            destination = null;
+        }
+        proxies = members;
     }
 
     /** Sends what the window allows. The window follows this node's throughput, so the leader's queues stay short. */
@@ -456,6 +468,9 @@ public final class Forwarder {
 
         queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
         sendToLeader(Objects.requireNonNull(queue.certificate), queued.bundle);
+        if (!proxies.isEmpty() && queued.bundle.getProducer().member() == context.self) {
+            context.send(proxies, new Forward(context.getEpoch(), votes.getTerm(), queue.certificate, queued.bundle));
+        }
     }
 
     private void release(QueuedBundle queued) {

@@ -19,7 +19,6 @@ import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
-import org.balvane.auditlog.ledger.ComplaintBudget;
 import org.balvane.auditlog.ledger.LedgerRule;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ public final class CandidateLottery {
     private static final long VERDICT_TIMEOUT_MILLIS = 5000;
 
     /** The ring passes this many faulty candidates within P8's time for certain, which a lottery does not. */
-    private static final int MAX_RING_FAULT_LIMIT = ComplaintBudget.CAPACITY;
+    private static final int MAX_RING_FAULT_LIMIT = 4;
 
     private static final Comparator<LotteryTicket> TICKET_ORDER = Comparator.<LotteryTicket>comparingLong(
                     ticket -> ticket.output().value())

@@ -116,7 +116,7 @@ public final class Reporter {
                 selectMajority(freshCounts),
                 selectMajority(laggingCounts),
                 votes.getTerm(),
-                complaints.isComplaining(),
+                complaints.isLeaderSlowIn(window),
                 recovery.isRolledBack());
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());
         records.publish(report);

@@ -307,7 +307,7 @@ public final class Replica {
         censorship = new CensorshipDetector(context, peers, tree, votes, shares, forwarder, inclusion);
         escalator = new Escalator(
                 context, uplink, tree, head, health, timeouts, progress, loadMeter, shares, forwarder, censorship);
-        complaints = new ComplaintPolicy(context, tree, head, health, timeouts, loadMeter, escalator, inclusion);
+        complaints = new ComplaintPolicy(context, progress, tree, head, health, timeouts, loadMeter, forwarder, escalator, inclusion);
         reporter = new Reporter(context, progress, tree, votes, health, records, complaints, recovery);
         pacemaker = new Pacemaker(
                 context,
@@ -448,7 +448,8 @@ public final class Replica {
             case PayloadRequest request -> server.onPayloadRequest(sender, request);
             case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
 
-            case Forward forward -> pool.add(sender, forward);
+            case Forward forward when elector.getCandidate() == context.self -> pool.add(sender, forward);
+            case Forward forward -> censorship.onProxyForward(sender, forward);
             default -> {
                 onStateMessage(sender, message);
                 context.markChanged();

@@ -9,7 +9,6 @@ import java.util.Set;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.ledger.ComplaintBudget;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,7 @@ class ComplaintScenarioTest {
     private static final int MINUTE_MILLIS = 60_000;
 
     @Test
-    void liarEndsOnlyAsManyTermsAsItsBudgetAllowsAndCausesNoStrike() {
+    void liarEndsOneTermAndCausesNoStrike() {
         Settings settings = Scenario.createSettings(7);
         settings.liars = Scenario.findCandidates(settings, 7, 1);
         Scenario scenario = new Scenario(settings);
@@ -30,14 +29,14 @@ class ComplaintScenarioTest {
 
         scenario.shard.setLies(Set.of(Lie.FALSE_COMPLAINTS, Lie.FALSE_SUSPICIONS));
 
-        assertThat(scenario.assertNoElectionFor(2 * MINUTE_MILLIS)).isEqualTo(ComplaintBudget.CAPACITY);
+        assertThat(scenario.assertNoElectionFor(2 * MINUTE_MILLIS)).isOne();
         assertThat(scenario.shard.getNewestHeader().summary().eligible().size()).isEqualTo(7);
         assertThat(Collections.max(latenciesMillis)).isLessThan(1000);
     }
 
     @Test
     void lotterySelectsTheSuccessorAfterEachComplaintWithoutLosingATerm() {
-        Scenario scenario = Scenario.startWithLiars(16, 12);
+        Scenario scenario = Scenario.startWithLiars(25, 18);
         int ringSuccessorCount = 0;
         int handoverCount = 0;
         for (; handoverCount < 8; handoverCount++) {
@@ -97,7 +96,24 @@ class ComplaintScenarioTest {
         assertThat(scenario.listTermEndsSince(term)).containsExactly(Handover.VERDICT);
     }
 
-    /** The three members have twelve complaints. */
+    @Test
+    void memberThatHasSpentItsComplaintEndsAnotherFaultyTermThroughAProxy() {
+        Settings settings = Scenario.createSettings(7);
+        Scenario scenario = new Scenario(settings);
+        int victim = MemberSet.ofAll(7).subtract(scenario.shard.getNextCandidates(3)).without(scenario.shard.getLeader()).toArray()[0];
+        scenario.shard.getWorkload().addProducer(victim, 40);
+        scenario.runFor(5000);
+        MemberSet throttlers = scenario.shard.getNextCandidates(1).with(scenario.shard.getLeader());
+        long term = scenario.getTerm();
+        // The first two leaders take only the escalated bundles of the victim.
+        scenario.network.setFilter((_, recipient, message) -> !(throttlers.contains(recipient)
+                && message instanceof Forward forward
+                && forward.bundle().getProducer().member() == victim));
+        scenario.runFor(10_000);
+        assertThat(scenario.listTermEndsSince(term)).containsExactly(Handover.VERDICT, Handover.VERDICT);
+    }
+
+    /** The three members could use the complaints of thirteen proxies. */
     @Test
     void membersStopComplainingAfterFourHandoversThatDidNotHelp() {
         Settings settings = Scenario.createSettings(16);
@@ -109,9 +125,11 @@ class ComplaintScenarioTest {
         slow.forEach(member -> shard.getWorkload().addProducer(member, 40));
         Scenario scenario = new Scenario(simulation);
 
-        scenario.network.setFilter((sender, _, message) -> !(message instanceof Forward) || !slow.contains(sender));
+        scenario.network.setFilter((_, recipient, message) -> !(message instanceof Forward forward
+                && slow.contains(forward.bundle().getProducer().member())
+                && recipient == shard.getLeader()));
 
-        assertThat(scenario.assertNoElectionFor(30_000)).isEqualTo(ComplaintBudget.CAPACITY);
+        assertThat(scenario.assertNoElectionFor(30_000)).isEqualTo(4);
     }
 
     @ParameterizedTest
