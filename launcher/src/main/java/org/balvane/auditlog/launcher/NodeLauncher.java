@@ -1,5 +1,6 @@
 package org.balvane.auditlog.launcher;
 
+import java.util.Comparator;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,24 +69,28 @@ final class NodeLauncher {
     }
 
     /**
-     * Returns the options that select the cache from bin/create-cache, or none if that may hold other classes than {@code
-     * classPath}: the JVM does not notice a rebuilt jar.
+     * Returns the options that select the cache from bin/create-cache, or none if that may hold other classes than the jars
+     * beside it: the JVM does not notice a rebuilt jar.
      */
     static List<String> getCacheOptions(List<String> classPath) {
-        File cacheFile =
-                Path.of(classPath.getFirst()).resolveSibling("node.aot").toFile();
+        File cacheFile = getCacheFile(classPath.getFirst());
         boolean isCurrent = cacheFile.isFile()
                 && classPath.stream()
-                        .map(File::new)
-                        .allMatch(jar -> Objects.equals(jar.getParent(), cacheFile.getParent())
-                                && jar.lastModified() <= cacheFile.lastModified());
+                        .filter(jar -> getCacheFile(jar).equals(cacheFile))
+                        .allMatch(jar -> new File(jar).lastModified() <= cacheFile.lastModified());
         return isCurrent ? List.of("-XX:AOTCache=" + cacheFile, "-Xlog:aot*=off,cds*=off") : List.of();
     }
 
+    private static File getCacheFile(String jar) {
+        return Path.of(jar).resolveSibling("node.aot").toFile();
+    }
+
+    /** A cache applies only if its jars come first. Test tools add their own. */
     private static List<String> getClassPath() {
         return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .sorted()
+                .sorted(Comparator.comparing((String jar) -> !getCacheFile(jar).isFile())
+                        .thenComparing(Comparator.naturalOrder()))
                 .toList();
     }
 }

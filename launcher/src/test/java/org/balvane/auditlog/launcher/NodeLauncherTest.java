@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeLauncherTest {
     @Test
-    void usesTheCacheOnlyWithOlderJarsOfItsOwnDirectory(@TempDir Path directory) throws IOException {
+    void usesTheCacheOnlyIfTheJarsOfItsDirectoryAreOlderAndComeFirst(@TempDir Path directory) throws IOException {
         String oldJar = createFile(directory.resolve("old.jar"), 1000);
         assertThat(NodeLauncher.getCacheOptions(List.of(oldJar))).isEmpty();
 
@@ -23,7 +23,8 @@ class NodeLauncherTest {
 
         assertThat(NodeLauncher.getCacheOptions(List.of(oldJar))).contains("-XX:AOTCache=" + cache);
         assertThat(NodeLauncher.getCacheOptions(List.of(oldJar, rebuiltJar))).isEmpty();
-        assertThat(NodeLauncher.getCacheOptions(List.of(oldJar, foreignJar))).isEmpty();
+        assertThat(NodeLauncher.getCacheOptions(List.of(oldJar, foreignJar))).contains("-XX:AOTCache=" + cache);
+        assertThat(NodeLauncher.getCacheOptions(List.of(foreignJar, oldJar))).isEmpty();
     }
 
     private static String createFile(Path path, long modifiedMillis) throws IOException {
