@@ -1,10 +1,10 @@
 package org.balvane.auditlog.launcher;
 
-import java.util.Comparator;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

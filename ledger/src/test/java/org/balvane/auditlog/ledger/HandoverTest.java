@@ -1,6 +1,5 @@
 package org.balvane.auditlog.ledger;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HandoverTest {
     private TestCluster cluster = new TestCluster(4, 1);
@@ -142,7 +142,8 @@ class HandoverTest {
         reports = new TestReports(cluster, chain);
         chain.startTerm(0);
         // A slow report of a member with a budget would end the term at once.
-        MemberSet complainants = chain.getState().isActive(LedgerRule.COMPLAINTS) ? MemberSet.ofAll(4) : MemberSet.EMPTY;
+        MemberSet complainants =
+                chain.getState().isActive(LedgerRule.COMPLAINTS) ? MemberSet.ofAll(4) : MemberSet.EMPTY;
         reports.spendComplaints(complainants);
         List<Integer> termLengths = Stream.generate(() -> countWindowsUntilHandover(this::signSlowWindow))
                 .limit(7)

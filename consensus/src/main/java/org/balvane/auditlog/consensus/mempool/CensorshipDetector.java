@@ -1,15 +1,15 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.consensus.message.Forward;
-import org.balvane.auditlog.format.ClientCertificate;
 import java.util.Map;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.ledger.LedgerState;
 
@@ -89,7 +89,8 @@ public final class CensorshipDetector {
         OpenEscalation next = new OpenEscalation(escalation);
         if ((sender != context.self && !peers.tryServe(sender, 0))
                 || (previous != null && previous.isOpen(tree.getTipState(votes.getTerm())))
-                || !context.getCommittee().hasSlot(escalation.bundle().getProducer().member())
+                || !context.getCommittee()
+                        .hasSlot(escalation.bundle().getProducer().member())
                 || !next.isOpen(tree.getRoot())
                 || !verifyBundle(sender, escalation.certificate(), escalation.bundle())) {
             return;

@@ -148,7 +148,8 @@ public final class Escalator {
                 / context.getOtherVoters().size();
         // A complaint restores the full rate, and a long escalation could fill a narrow leader's link before it
         // arrives.
-        boolean willComplain = !loadMeter.getLoad().isOverloaded() && tree.getRoot().acceptsComplaint(context.self);
+        boolean willComplain =
+                !loadMeter.getLoad().isOverloaded() && tree.getRoot().acceptsComplaint(context.self);
         Escalation escalation = forwarder.createEscalation(
                 producer,
                 willComplain

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.format.MemberSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -29,6 +28,7 @@ import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;

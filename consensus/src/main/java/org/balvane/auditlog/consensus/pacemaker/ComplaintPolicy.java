@@ -1,18 +1,16 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
-import java.util.function.IntPredicate;
-import org.balvane.auditlog.consensus.progress.ProgressTracker;
-import org.balvane.auditlog.consensus.progress.PeerState;
-import org.balvane.auditlog.consensus.mempool.Forwarder;
-import org.balvane.auditlog.ledger.LedgerState;
-import org.balvane.auditlog.format.MemberSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.balvane.auditlog.consensus.mempool.Escalator;
+import org.balvane.auditlog.consensus.mempool.Forwarder;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.HealthClock;
+import org.balvane.auditlog.consensus.progress.PeerState;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
@@ -21,6 +19,7 @@ import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.ledger.LedgerState;
 
 /**
  * Decides when this node calls the leader slow, which ends the term without a strike. A follower cannot tell throttling from overload, so it
@@ -176,7 +175,8 @@ public final class ComplaintPolicy {
     private void updateProxies(boolean isLate, boolean isOverloaded) {
         long now = context.getTimeMillis();
         LedgerState root = tree.getRoot();
-        IntPredicate canComplain = member -> member != root.getHeader().leader() && !root.isComplaintBudgetSpent(member);
+        IntPredicate canComplain =
+                member -> member != root.getHeader().leader() && !root.isComplaintBudgetSpent(member);
         proxies.removeIf(member -> !canComplain.test(member));
         if (!root.isComplaintBudgetSpent(context.self) || isOverloaded || now - lateMillis >= RELIEF_MILLIS) {
             proxies.clear();

@@ -307,7 +307,8 @@ public final class Replica {
         censorship = new CensorshipDetector(context, peers, tree, votes, shares, forwarder, inclusion);
         escalator = new Escalator(
                 context, uplink, tree, head, health, timeouts, progress, loadMeter, shares, forwarder, censorship);
-        complaints = new ComplaintPolicy(context, progress, tree, head, health, timeouts, loadMeter, forwarder, escalator, inclusion);
+        complaints = new ComplaintPolicy(
+                context, progress, tree, head, health, timeouts, loadMeter, forwarder, escalator, inclusion);
         reporter = new Reporter(context, progress, tree, votes, health, records, complaints, recovery);
         pacemaker = new Pacemaker(
                 context,

@@ -100,7 +100,10 @@ class ComplaintScenarioTest {
     void memberThatHasSpentItsComplaintEndsAnotherFaultyTermThroughAProxy() {
         Settings settings = Scenario.createSettings(7);
         Scenario scenario = new Scenario(settings);
-        int victim = MemberSet.ofAll(7).subtract(scenario.shard.getNextCandidates(3)).without(scenario.shard.getLeader()).toArray()[0];
+        int victim = MemberSet.ofAll(7)
+                .subtract(scenario.shard.getNextCandidates(3))
+                .without(scenario.shard.getLeader())
+                .toArray()[0];
         scenario.shard.getWorkload().addProducer(victim, 40);
         scenario.runFor(5000);
         MemberSet throttlers = scenario.shard.getNextCandidates(1).with(scenario.shard.getLeader());
