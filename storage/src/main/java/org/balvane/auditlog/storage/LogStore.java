@@ -66,7 +66,13 @@ public final class LogStore implements Closeable {
     private @Nullable RecoveredState recoveredState;
     private volatile @Nullable Thread headerWriter;
     private OpenSegment segment;
-    private long sealLength;
+
+    /**
+     * The share of each limit at which the open segment is sealed. It is random, so that a quorum never pauses for a seal at once,
+     * and for the first segment it varies more, since all nodes may have started theirs together.
+     */
+    private double sealFraction = ThreadLocalRandom.current().nextDouble(0.5, 1);
+
     private boolean sealRequested;
     private long storedCheckpointHeight;
     private long nextSnapshotHeight;
@@ -84,7 +90,6 @@ public final class LogStore implements Closeable {
         recoveredState = result.state();
         recoveredHeaders = RetainedHeaderFile.recover(catalog.getDisk(), catalog.getLayout(), listener);
         segment = result.segment();
-        sealLength = segmentBytes;
         storedCheckpointHeight = segment.getCommittedHeight();
         initialSealedHeight = Objects.requireNonNullElse(catalog.findLastSealed(), SegmentRange.EMPTY)
                 .lastHeight();
@@ -231,9 +236,9 @@ public final class LogStore implements Closeable {
         if (sealRequested
                 || header.handover() == Handover.CONFIGURATION
                 || (segment.getStart().getHeight() < initialSealedHeight && header.height() >= initialSealedHeight)
-                || segment.getCommittedLength() >= sealLength
-                || segment.getEntryCount() >= MAX_SEGMENT_ENTRY_COUNT
-                || header.height() - segment.getStart().getHeight() >= MAX_SEGMENT_BLOCK_COUNT) {
+                || segment.getCommittedLength() >= sealFraction * (double) segmentBytes
+                || segment.getEntryCount() >= sealFraction * MAX_SEGMENT_ENTRY_COUNT
+                || header.height() - segment.getStart().getHeight() >= sealFraction * MAX_SEGMENT_BLOCK_COUNT) {
             startSegment(snapshot.get());
         } else if (header.height() >= nextSnapshotHeight || segment.getLength() >= nextSnapshotLength) {
             storeSnapshot(snapshot.get());
@@ -346,8 +351,7 @@ public final class LogStore implements Closeable {
                 maintenance.noteGap();
             }
         });
-        // Nodes seal at different heights, so that a quorum never pauses for it at once.
-        sealLength = segmentBytes - ThreadLocalRandom.current().nextLong(segmentBytes / 8);
+        sealFraction = ThreadLocalRandom.current().nextDouble(0.875, 1);
         sealRequested = false;
         committedSnapshot = null;
         storedCheckpointHeight = start.getHeight();
