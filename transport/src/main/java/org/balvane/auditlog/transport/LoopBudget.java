@@ -28,8 +28,11 @@ public final class LoopBudget {
     /** Keeps a turn that was long because the loop was idle or paused from being followed by another long one. */
     private static final long MAX_SHARED_NANOS = 100_000_000;
 
-    /** Reading the thread's processor time is a system call, so it is done at most this often. */
-    private static final long SAMPLE_INTERVAL_NANOS = 1_000_000;
+    /** Reading the thread's processor time is a system call, so it is done at most this often, and after a long task. */
+    private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
+
+    /** Ending a turn costs a timer and a pass over the accounts, so turns are merged until one has this much debt. */
+    private static final long TURN_END_DEBT_NANOS = QUANTUM_NANOS / 4;
 
     private final LongSupplier nanoClock;
     private final LongSupplier processorClock;
@@ -174,7 +177,7 @@ public final class LoopBudget {
                 task.run();
             } finally {
                 long elapsedNanos = nanoClock.getAsLong() - startNanos;
-                if (elapsedNanos > SAMPLE_INTERVAL_NANOS) {
+                if (elapsedNanos > TURN_END_DEBT_NANOS) {
                     // The sender is not charged for a garbage collection, or for time in which the thread did not run.
                     elapsedNanos = Math.min(elapsedNanos, sampleProcessorTime(startNanos + elapsedNanos));
                 }
@@ -188,6 +191,8 @@ public final class LoopBudget {
             if (!isActive) {
                 isActive = true;
                 activeAccounts.add(this);
+            }
+            if (debtNanos >= TURN_END_DEBT_NANOS || !waitingTasks.isEmpty()) {
                 scheduleTurnEnd();
             }
         }

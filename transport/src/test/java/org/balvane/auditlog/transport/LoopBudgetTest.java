@@ -101,6 +101,15 @@ class LoopBudgetTest {
     }
 
     @Test
+    void cheapMessagesShareOneTurnEnd() {
+        IntStream.range(0, PEER_COUNT).forEach(member -> submitMessages(member, 10, MILLISECOND / 100));
+        assertThat(turnEndTasks).isEmpty();
+
+        submitMessages(0, 100, MILLISECOND / 100);
+        assertThat(turnEndTasks).hasSize(1);
+    }
+
+    @Test
     void clientsOfOneMemberShareAnAccount() {
         assertThat(budget.getAccount(new Identity.Client(new ClientId(3, 1))))
                 .isSameAs(budget.getAccount(new Identity.Client(new ClientId(3, 2))))
@@ -119,6 +128,8 @@ class LoopBudgetTest {
     }
 
     private void endTurn() {
-        turnEndTasks.remove().run();
+        if (!turnEndTasks.isEmpty()) {
+            turnEndTasks.remove().run();
+        }
     }
 }

@@ -145,6 +145,7 @@ public final class DatagramSession {
     void advanceTick() {
         tickMessageCount = 0;
         tickBytes = 0;
+        reassembler.advanceTick();
         boolean isProbeDue = path.advanceTick();
         mtu.advanceTick(path.isOpen(), isProbeDue).forEach(this::sendProbe);
         if (feedbackTimer.advanceTick()) {

@@ -1,16 +1,21 @@
 package org.balvane.auditlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.coding.ReedSolomon;
 import org.balvane.auditlog.transport.Counters;
+import org.balvane.auditlog.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one sender's encrypted batches. It holds at most {@link #MAX_PARTIAL_COUNT} incomplete ones. */
 final class Reassembler {
     static final int MAX_PARTIAL_COUNT = 4;
+
+    /** The longest batch takes this long at 1 Mbit/s. */
+    static final int MAX_TICK_COUNT = 2000 / Endpoint.TICK_MILLIS;
 
     private final List<PartialBatch> partials = new ArrayList<>(MAX_PARTIAL_COUNT);
     private final Counters counters;
@@ -23,7 +28,7 @@ final class Reassembler {
 
     /** Returns whether a fragment with {@code header} would allocate a new batch. */
     boolean isFirstFragment(FragmentHeader header) {
-        return findPartial(header) == null;
+        return header.dataCount() == 1 || findPartial(header) == null;
     }
 
     /** Adds a fragment. Once the batch is complete, returns it in an array that the caller releases to the pool. */
@@ -43,11 +48,16 @@ final class Reassembler {
             partial = new PartialBatch(header);
             partials.add(partial);
         }
-        Bytes batch = partial.addFragment(header.index(), fragment);
-        if (batch != null) {
-            partials.remove(partial);
+        if (!partial.addFragment(header.index(), fragment)) {
+            return null;
         }
-        return batch;
+        partials.remove(partial);
+        return partial.rebuildBatch();
+    }
+
+    /** Forgets the batches that are lost. They would otherwise hold up to 1 MiB per peer. */
+    void advanceTick() {
+        partials.removeIf(partial -> ++partial.tickCount > MAX_TICK_COUNT);
     }
 
     private @Nullable PartialBatch findPartial(FragmentHeader header) {
@@ -65,36 +75,54 @@ final class Reassembler {
 
     private final class PartialBatch {
         private final FragmentHeader first;
+        private final int fragmentLength;
         private final byte[] data;
-        private final @Nullable Bytes[] fragments;
+        private final boolean[] hasData;
+
+        /** By fragment index. Most batches are complete before their parity arrives, and never allocate it. */
+        private @Nullable Bytes @Nullable [] fragments;
+
         private int fragmentCount;
-        private boolean hasParity;
+        private int tickCount;
 
         PartialBatch(FragmentHeader first) {
             this.first = first;
-            this.data = buffers.takeBuffer(first.dataCount() * first.getFragmentLength());
-            this.fragments = new Bytes[first.dataCount() + FragmentHeader.getMaxParityCount(first.dataCount())];
+            this.fragmentLength = first.getFragmentLength();
+            this.data = buffers.takeBuffer(first.dataCount() * fragmentLength);
+            this.hasData = new boolean[first.dataCount()];
         }
 
-        @Nullable
-        Bytes addFragment(int index, ByteBuf input) {
-            if (fragments[index] != null) {
-                return null;
+        /** Returns whether the batch can now be rebuilt. */
+        boolean addFragment(int index, ByteBuf input) {
+            if (index >= hasData.length) {
+                addParity(index, input);
+            } else if (!hasData[index]) {
+                hasData[index] = true;
+                input.readBytes(data, index * fragmentLength, fragmentLength);
+                fragmentCount++;
             }
-            int length = first.getFragmentLength();
-            boolean isParity = index >= first.dataCount();
-            Bytes fragment = isParity ? Bytes.wrap(new byte[length]) : Bytes.wrap(data, index * length, length);
-            input.readBytes(fragment.array(), fragment.offset(), length);
-            fragments[index] = fragment;
-            hasParity |= isParity;
-            if (++fragmentCount < first.dataCount()) {
-                return null;
-            }
-            if (!hasParity) {
+            return fragmentCount == hasData.length;
+        }
+
+        Bytes rebuildBatch() {
+            if (fragments == null) {
                 return Bytes.wrap(data, 0, first.batchLength());
             }
+            for (int index = 0; index < hasData.length; index++) {
+                fragments[index] = hasData[index] ? Bytes.wrap(data, index * fragmentLength, fragmentLength) : null;
+            }
             counters.add(Counters.Counter.REPAIRED_BATCHES, 1);
-            return ReedSolomon.decodeInto(fragments, first.dataCount(), first.batchLength(), data);
+            return ReedSolomon.decodeInto(fragments, hasData.length, first.batchLength(), data);
+        }
+
+        private void addParity(int index, ByteBuf input) {
+            if (fragments == null) {
+                fragments = new Bytes[hasData.length + FragmentHeader.getMaxParityCount(hasData.length)];
+            }
+            if (fragments[index] == null) {
+                fragments[index] = Bytes.wrap(ByteBufUtil.getBytes(input));
+                fragmentCount++;
+            }
         }
     }
 }

@@ -55,6 +55,20 @@ class ReassemblerTest {
     }
 
     @Test
+    void forgetsAnIncompleteBatchAfterItsTimeout() {
+        Reassembler reassembler = new Reassembler(new Counters(), new BufferPool());
+        FragmentHeader header = new FragmentHeader(0, 0, 1, 200, 2, 0);
+        reassembler.addFragment(header, Unpooled.wrappedBuffer(new byte[100]));
+
+        for (int tick = 0; tick <= Reassembler.MAX_TICK_COUNT; tick++) {
+            assertThat(reassembler.isFirstFragment(header)).isFalse();
+            reassembler.advanceTick();
+        }
+
+        assertThat(reassembler.isFirstFragment(header)).isTrue();
+    }
+
+    @Test
     void rejectsFuzzedDatagramsOnlyWithFormatException() {
         Random random = new Random(1);
         Reassembler reassembler = new Reassembler(new Counters(), new BufferPool());
