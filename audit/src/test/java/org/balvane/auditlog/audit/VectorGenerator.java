@@ -188,7 +188,7 @@ final class VectorGenerator {
     /** The block's tree includes the leaves of {@code bundle}, so that only the bundle's start is wrong. */
     private void addInvalidBundle(String name, Bundle bundle) throws IOException {
         LedgerSummary parent = chain.getState().getHeader().summary();
-        MerkleFrontier tree = bundle.extendTree(chain.getState().getFrontier()).end();
+        MerkleFrontier tree = chain.getState().getFrontier().append(bundle.getLeafHashes());
         addInvalidBlock(
                 name,
                 new Draft(

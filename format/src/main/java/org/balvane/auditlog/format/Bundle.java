@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.index.IndexTerms;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,18 @@ public final class Bundle implements Encodable {
 
     private volatile @Nullable IndexTerms indexTerms;
 
-    /** The last result of {@link #extendTree}: the ledger and then the store ask for the same one. */
-    private volatile MerkleFrontier.@Nullable Extension treeExtension;
+    /** The last result of {@link #extendTree} that began with this bundle: the ledger and then the store ask for the same one. */
+    private volatile @Nullable CachedExtension treeExtension;
+
+    private record CachedExtension(List<Bundle> bundles, MerkleFrontier.Extension extension) {
+        @SuppressWarnings("ReferenceEquality") // Comparing the contents would take longer than extending the tree.
+        boolean matches(List<Bundle> otherBundles, MerkleFrontier frontier) {
+            return extension.start().equals(frontier)
+                    && bundles.size() == otherBundles.size()
+                    && IntStream.range(0, bundles.size())
+                            .allMatch(index -> bundles.get(index) == otherBundles.get(index));
+        }
+    }
 
     private Bundle(
             ProducerId producer,
@@ -213,14 +224,23 @@ public final class Bundle implements Encodable {
         return terms;
     }
 
-    /** Appends this bundle's leaves to {@code frontier}. */
-    public MerkleFrontier.Extension extendTree(MerkleFrontier frontier) {
-        MerkleFrontier.Extension extension = treeExtension;
-        if (extension == null || !extension.start().equals(frontier)) {
-            extension = frontier.extend(getLeafHashes());
-            treeExtension = extension;
+    /** Appends the leaves of {@code bundles} to {@code frontier}. */
+    public static MerkleFrontier.Extension extendTree(MerkleFrontier frontier, List<Bundle> bundles) {
+        if (bundles.isEmpty()) {
+            return frontier.extend(Bytes.EMPTY);
         }
-        return extension;
+        CachedExtension cached = bundles.getFirst().treeExtension;
+        if (cached == null || !cached.matches(bundles, frontier)) {
+            int entryCount = 0;
+            for (Bundle bundle : bundles) {
+                entryCount += bundle.entries.size();
+            }
+            Encoder leafHashes = new Encoder(entryCount * Hash.LENGTH);
+            bundles.forEach(bundle -> leafHashes.writeRaw(bundle.getLeafHashes()));
+            cached = new CachedExtension(List.copyOf(bundles), frontier.extend(leafHashes.toBytes()));
+            bundles.getFirst().treeExtension = cached;
+        }
+        return cached.extension();
     }
 
     public Hash getLeafHash(int entryIndex) {

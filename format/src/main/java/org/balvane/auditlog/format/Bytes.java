@@ -63,7 +63,16 @@ public final class Bytes implements Encodable {
     }
 
     public boolean startsWith(Bytes prefix) {
-        return length >= prefix.length && slice(0, prefix.length).equals(prefix);
+        // Most calls fail at the first byte, which is cheaper to test than a range.
+        return length >= prefix.length
+                && (prefix.length == 0 || array[offset] == prefix.array[prefix.offset])
+                && Arrays.equals(
+                        array,
+                        offset,
+                        offset + prefix.length,
+                        prefix.array,
+                        prefix.offset,
+                        prefix.offset + prefix.length);
     }
 
     public Bytes slice(int start, int sliceLength) {

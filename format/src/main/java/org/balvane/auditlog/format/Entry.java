@@ -19,8 +19,7 @@ public record Entry(Bytes key, Bytes data) implements Encodable {
     }
 
     public static boolean isSealed(Bytes data) {
-        return data.length() >= SEALED_PREFIX.length()
-                && data.slice(0, SEALED_PREFIX.length()).equals(SEALED_PREFIX);
+        return data.startsWith(SEALED_PREFIX);
     }
 
     /** Returns the first 8 bytes of the key's SHA-256, as an unsigned big-endian number, modulo {@code shardCount}. */

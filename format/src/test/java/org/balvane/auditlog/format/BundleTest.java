@@ -81,7 +81,12 @@ class BundleTest {
                 MerkleFrontier.EMPTY.append(bundle.getLeafHash(0).toBytes());
 
         for (MerkleFrontier frontier : List.of(first, first, second, first)) {
-            assertThat(bundle.extendTree(frontier).end()).isEqualTo(frontier.append(bundle.getLeafHashes()));
+            MerkleFrontier extended = frontier.append(bundle.getLeafHashes());
+            assertThat(Bundle.extendTree(frontier, List.of(bundle)).end()).isEqualTo(extended);
+            for (Bundle next : List.of(sign(bundle.getEnd(), "d"), sign(bundle.getEnd(), "e"))) {
+                assertThat(Bundle.extendTree(frontier, List.of(bundle, next)).end())
+                        .isEqualTo(extended.append(next.getLeafHashes()));
+            }
         }
     }
 

@@ -195,7 +195,8 @@ final class Transition {
             requiredHandover = Handover.VERDICT;
             next = contents.withReputation(reputation.withComplaint(complainant));
         }
-        MerkleFrontier frontier = appendLeaves();
+        MerkleFrontier frontier =
+                Bundle.extendTree(parent.getFrontier(), bundles).end();
         return new Result(next, frontier, next.summarize(frontier, gate), requiredHandover);
     }
 
@@ -219,14 +220,6 @@ final class Transition {
                         && (!termStart || parentHeader.isTermRenewedBy(leadership.leader()))
                 ? parentHeader.summary().eligible().intersect(MemberSet.of(leadership.leader()))
                 : MemberSet.EMPTY;
-    }
-
-    private MerkleFrontier appendLeaves() {
-        MerkleFrontier frontier = parent.getFrontier();
-        for (Bundle bundle : bundles) {
-            frontier = bundle.extendTree(frontier).end();
-        }
-        return frontier;
     }
 
     private void addElection(Election election) throws VerificationException {

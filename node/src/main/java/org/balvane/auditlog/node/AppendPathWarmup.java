@@ -45,9 +45,7 @@ final class AppendPathWarmup {
             Payload payload = Decoder.decode(
                     ReedSolomon.decode(received, DATA_CHUNK_COUNT, encoded.length()), Payload::readAndHash);
             payload.computeHash();
-            for (Bundle bundle : payload.bundles()) {
-                frontier = bundle.extendTree(frontier).end();
-            }
+            frontier = Bundle.extendTree(frontier, payload.bundles()).end();
         }
     }
 

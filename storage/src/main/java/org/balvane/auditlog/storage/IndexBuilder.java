@@ -56,7 +56,7 @@ final class IndexBuilder {
             producers.add(IndexTable.createPosting(bundle.getProducer().encode(), producers.getAddedCount()));
             bundles.add(bundle.getProducer().toLong());
             bundles.add(bundle.getFirstSequence());
-            bundles.add(frontier.size());
+            bundles.add(startFrontier.size() + keys.getAddedCount());
             bundles.add(bundle.getEntries().size());
             for (Bytes key : bundle.listKeys()) {
                 keys.add(IndexTable.createPosting(key, keys.getAddedCount()));
@@ -65,10 +65,11 @@ final class IndexBuilder {
             for (int position = 0; position < leafHashes.length(); position += Hash.LENGTH) {
                 leaves.add(Hash.readFrom(leafHashes.array(), leafHashes.offset() + position));
             }
-            MerkleFrontier.Extension extension = bundle.extendTree(frontier);
-            extension.completedRoots().forEach(nodes::add);
-            frontier = extension.end();
         }
+        MerkleFrontier.Extension extension =
+                Bundle.extendTree(frontier, block.payload().bundles());
+        extension.completedRoots().forEach(nodes::add);
+        frontier = extension.end();
     }
 
     void addCheckpoint(long height, long offset) {

@@ -46,23 +46,26 @@ public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Enco
         return extend(leafHashes, MIN_LISTED_LEVEL);
     }
 
-    /** Lists the completed subtrees from {@code minListedLevel} up instead. */
+    /** Lists the completed subtrees from {@code minListedLevel} up instead, which must be positive. */
     public Extension extend(Bytes leafHashes, int minListedLevel) {
-        List<Hash> completedRoots = new ArrayList<>();
-        List<Hash> stack = new ArrayList<>(subtreeRoots);
-        long leafIndex = size;
-        for (int offset = 0; offset < leafHashes.length(); offset += Hash.LENGTH) {
-            Hash root = Hash.readFrom(leafHashes.array(), leafHashes.offset() + offset);
-            for (int level = 1; level <= Long.numberOfTrailingZeros(~leafIndex); level++) {
-                root = MerkleHashes.hashChildren(stack.removeLast(), root);
-                if (level >= minListedLevel) {
-                    completedRoots.add(root);
-                }
-            }
-            stack.add(root);
-            leafIndex++;
+        long endSize = size + leafHashes.length() / Hash.LENGTH;
+        // Per level, the roots of the newly completed subtrees. The first has the index size >>> level.
+        List<Bytes> levels = new ArrayList<>();
+        for (Bytes roots = leafHashes; roots.length() > 0; roots = hashParents(levels.size() - 1, roots)) {
+            levels.add(roots);
         }
-        return new Extension(this, new MerkleFrontier(leafIndex, stack), completedRoots);
+        List<Hash> completedRoots = new ArrayList<>();
+        for (long index = (size >>> minListedLevel) + 1; index <= endSize >>> minListedLevel; index++) {
+            long end = index << minListedLevel;
+            for (int level = minListedLevel; level <= Long.numberOfTrailingZeros(end); level++) {
+                completedRoots.add(getLastRoot(levels, level, end));
+            }
+        }
+        List<Hash> endRoots = new ArrayList<>();
+        for (long bits = endSize; bits != 0; bits ^= Long.highestOneBit(bits)) {
+            endRoots.add(getLastRoot(levels, Long.SIZE - 1 - Long.numberOfLeadingZeros(bits), endSize));
+        }
+        return new Extension(this, new MerkleFrontier(endSize, endRoots), completedRoots);
     }
 
     public Hash computeRoot() {
@@ -74,5 +77,30 @@ public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Enco
     @Override
     public void writeTo(Encoder encoder) {
         encoder.writeI64(size).writeList(subtreeRoots);
+    }
+
+    /** Returns the concatenated roots of the subtrees that the new {@code roots} of {@code level} complete. */
+    private Bytes hashParents(int level, Bytes roots) {
+        boolean hasLeftSibling = (size >>> level & 1) == 1;
+        return MerkleHashes.hashPairs(
+                hasLeftSibling
+                        ? new Encoder(Hash.LENGTH + roots.length())
+                                .write(getSubtreeRoot(level))
+                                .writeRaw(roots)
+                                .toBytes()
+                        : roots);
+    }
+
+    /** Returns the root of the last complete subtree of {@code level} among {@code treeSize} leaves. */
+    private Hash getLastRoot(List<Bytes> levels, int level, long treeSize) {
+        int position = (int) ((treeSize >>> level) - (size >>> level)) - 1;
+        return position < 0
+                ? getSubtreeRoot(level)
+                : Hash.readFrom(levels.get(level).array(), levels.get(level).offset() + position * Hash.LENGTH);
+    }
+
+    /** Requires that bit {@code level} of {@code size} is set. */
+    private Hash getSubtreeRoot(int level) {
+        return subtreeRoots.get(Long.bitCount(size >>> level) - 1);
     }
 }
