@@ -68,7 +68,8 @@ public final class ClusterMembers {
             }
             Files.move(keys.path(), target.path());
         }
-        List<Integer> ports = chain.getNewest().members().get(member).addresses().stream()
+        List<String> addresses = chain.getNewest().members().get(member).addresses();
+List<Integer> ports = addresses.stream()
                 .map(HostAddresses::getPort)
                 .toList();
         if (!Files.exists(target.getClientFile())) {
@@ -80,7 +81,7 @@ public final class ClusterMembers {
         for (int shard = 0; shard < ports.size(); shard++) {
             NodeId node = new NodeId(member, shard);
             target.copyNode(template, node, ports.get(shard) + 1);
-            placements.add(new Placement(node, HOST));
+            placements.add(new Placement(node, HostAddresses.getHost(addresses.get(shard))));
         }
         placements.sort(Comparator.comparingInt(
                         (Placement placement) -> placement.node().shard())

@@ -16,7 +16,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.balvane.auditlog.checker.proof.Epoch;
 import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.history.FaultKind;
 
@@ -41,14 +40,14 @@ final class FaultTimeline {
     private record Span(Event.Fault begin, long earliestEndMillis, long latestEndMillis) {}
 
     private final int memberCount;
-    private final int quorum;
+    private final VoterTimeline voters;
     private final long clockErrorMillis;
     private final List<Span> spans = new ArrayList<>();
     private final NavigableSet<Long> faultStartsMillis = new TreeSet<>();
 
-    FaultTimeline(int memberCount, List<Event.Fault> faults, long clockErrorMillis) {
+    FaultTimeline(int memberCount, VoterTimeline voters, List<Event.Fault> faults, long clockErrorMillis) {
         this.memberCount = memberCount;
-        this.quorum = Epoch.computeQuorum(memberCount);
+        this.voters = voters;
         this.clockErrorMillis = clockErrorMillis;
         Map<List<Object>, Event.Fault> activeFaults = new HashMap<>();
         for (Event.Fault fault : faults.stream()
@@ -92,18 +91,22 @@ final class FaultTimeline {
         BitSet runningMembers = findMembersWithout(faults, STOPPED_KINDS);
         List<BitSet> blockedPeers = findBlockedPeers(faults);
         List<Integer> signers = operation.signers();
-        return signers.isEmpty()
-                ? findReachableMembers(operation.member(), runningMembers, blockedPeers)
-                                .cardinality()
-                        >= quorum
-                : signers.stream()
-                        .map(signer -> findReachableMembers(signer, runningMembers, blockedPeers))
-                        .anyMatch(side -> signers.stream().filter(side::get).count() >= quorum);
+        VoterTimeline.Committees committees = voters.findCommittees(operation.getStartMillis(), endMillis);
+if (signers.isEmpty()) {
+return committees.isQuorumOfAny(findReachableMembers(operation.member(), runningMembers, blockedPeers));
+}
+BitSet signerSet = new BitSet();
+signers.forEach(signerSet::set);
+return signers.stream().anyMatch(signer -> {
+BitSet side = findReachableMembers(signer, runningMembers, blockedPeers);
+side.and(signerSet);
+return committees.isQuorumOfAny(side);
+});
     }
 
     /** Returns the members that formed a connected quorum throughout the interval, with no fault but the lies of {@code liars}. */
     BitSet findStableQuorum(long startMillis, long endMillis, Set<Integer> liars) {
-        return findHealthyQuorum(findPossibleFaults(startMillis, endMillis).stream()
+        return findHealthyQuorum(voters.findCommittees(startMillis, endMillis), findPossibleFaults(startMillis, endMillis).stream()
                 .filter(fault -> fault.kind() != FaultKind.EQUIVOCATED
                         && !(fault.kind() == FaultKind.LYING && liars.contains(fault.member())))
                 .toList());
@@ -120,8 +123,14 @@ final class FaultTimeline {
     }
 
     private List<HealthyPeriod> findQuorumPeriods(boolean isExternal, Set<FaultKind> ignoredKinds) {
-        record State(long timeMillis, BitSet side, BitSet senders) {}
-        SortedSet<Long> boundaries = new TreeSet<>();
+        record State(long timeMillis, VoterTimeline.Committees committees, BitSet side, BitSet senders) {
+BitSet findUnhealthyVoters() {
+BitSet members = committees.collectVoters();
+members.andNot(side);
+return members;
+}
+}
+        SortedSet<Long> boundaries = voters.streamBoundaries().collect(Collectors.toCollection(TreeSet::new));
         for (Span span : spans) {
             boundaries.add(span.begin().startMillis() - clockErrorMillis);
             boundaries.add(span.latestEndMillis() + clockErrorMillis);
@@ -131,24 +140,29 @@ final class FaultTimeline {
             List<Event.Fault> faults = findPossibleFaults(time, time).stream()
                     .filter(fault -> !ignoredKinds.contains(fault.kind()))
                     .toList();
-            BitSet side = findHealthyQuorum(faults);
+            VoterTimeline.Committees committees = voters.findCommittees(time, time);
+BitSet side = findHealthyQuorum(committees, faults);
             BitSet senders = findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN));
             if (!isExternal || side.isEmpty()) {
                 senders.and(side);
             }
-            states.add(new State(time, side, senders));
+            states.add(new State(time, committees, side, senders));
         }
         List<HealthyPeriod> periods = new ArrayList<>();
         long[] coveredUntilMillis = new long[memberCount];
         for (int index = 0; index < states.size(); index++) {
             State first = states.get(index);
             BitSet senders = (BitSet) first.senders().clone();
-            BitSet stableSide = (BitSet) first.side().clone();
+            BitSet unstableMembers = first.findUnhealthyVoters();
             for (int next = index + 1; next < states.size() && !senders.isEmpty(); next++) {
                 State later = states.get(next);
-                stableSide.and(later.side());
+                // A member that joins or leaves counts for the epochs in which it votes.
+unstableMembers.or(later.findUnhealthyVoters());
+BitSet stableSide = (BitSet) later.side().clone();
+stableSide.andNot(unstableMembers);
+boolean hasQuorum = later.committees().isQuorumOfAll(stableSide);
                 for (int member : senders.stream().toArray()) {
-                    if (stableSide.cardinality() < quorum || !later.senders().get(member)) {
+                    if (!hasQuorum || !later.senders().get(member)) {
                         senders.clear(member);
                         if (later.timeMillis() > coveredUntilMillis[member]) {
                             periods.add(new HealthyPeriod(member, first.timeMillis(), later.timeMillis()));
@@ -161,14 +175,14 @@ final class FaultTimeline {
         return periods;
     }
 
-    /** Returns at least a quorum of healthy members with no blocked link between any two, or no member. */
-    private BitSet findHealthyQuorum(List<Event.Fault> faults) {
-        BitSet healthyMembers = findMembersWithout(faults, UNHEALTHY_KINDS);
+    /** Returns healthy members that are a quorum of all {@code committees}, with no blocked link between any two, or no member. */
+    private BitSet findHealthyQuorum(VoterTimeline.Committees committees, List<Event.Fault> faults) {
+BitSet healthyMembers = findMembersWithout(faults, UNHEALTHY_KINDS);
+healthyMembers.and(committees.collectVoters());
         List<BitSet> blockedPeers = findBlockedPeers(faults);
         for (int member : healthyMembers.stream().toArray()) {
             BitSet side = findReachableMembers(member, healthyMembers, blockedPeers);
-            if (side.cardinality() >= quorum
-                    && side.stream().noneMatch(peer -> blockedPeers.get(peer).intersects(side))) {
+            if (committees.isQuorumOfAll(side) && side.stream().noneMatch(peer -> blockedPeers.get(peer).intersects(side))) {
                 return side;
             }
         }

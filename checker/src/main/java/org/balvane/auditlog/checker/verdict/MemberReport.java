@@ -34,15 +34,17 @@ public record MemberReport(
      */
     public record Shard(
             int shard,
-            long treeSize,
-            int epoch,
+            long treeSize, List<EpochSummary> epochs,
             long termCount,
             Map<Long, String> headerHashes,
             Set<Integer> convictedMembers,
             Set<Integer> bannedMembers,
             List<Operation> operations) {}
 
-    public static MemberReport readFile(Path file) throws IOException {
+    /** @param firstIndex the tree size at the start of the epoch */
+public record EpochSummary(List<Integer> voters, long firstIndex) {}
+
+public static MemberReport readFile(Path file) throws IOException {
         try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
             return JsonMapper.shared().readValue(input, MemberReport.class);
         }

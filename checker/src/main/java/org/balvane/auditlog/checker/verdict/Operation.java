@@ -30,7 +30,11 @@ public record Operation(
         return endUs / 1000;
     }
 
-    boolean isAppend() {
+    long getDurationMillis() {
+return getEndMillis() - getStartMillis();
+}
+
+boolean isAppend() {
         return kind == Kind.APPEND || kind == Kind.FAILED_APPEND;
     }
 

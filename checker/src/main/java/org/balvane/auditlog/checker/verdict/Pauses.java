@@ -1,5 +1,6 @@
 package org.balvane.auditlog.checker.verdict;
 
+
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -16,7 +17,13 @@ final class Pauses {
         return operations.stream().filter(Operation::isAppend).collect(Collectors.groupingBy(Operation::member));
     }
 
-    /**
+    /** Returns the appends after each member's first receipt, which also waits for its processes to start. */
+static List<Operation> selectWarmAppends(List<Operation> operations) {
+Map<Integer, Long> firstReceiptsUs = operations.stream().filter(operation -> operation.kind() == Operation.Kind.APPEND).collect(Collectors.toMap(Operation::member, Operation::endUs, Math::min));
+return operations.stream().filter(operation -> operation.isAppend() && operation.startUs() >= firstReceiptsUs.getOrDefault(operation.member(), 0L)).toList();
+}
+
+/**
      * Returns the longest time, counted up to {@code cutoffMillis}, from a send between {@code startMillis} and {@code
      * endMillis} until that append or a later one was saved.
      *

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.checker.verdict;
 
+import java.util.stream.IntStream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
@@ -314,7 +316,7 @@ final class ShardCheck {
         return new MemberReport.Shard(
                 shard,
                 log.getLeaves().size(),
-                log.getEpochNumber(),
+                IntStream.rangeClosed(0, log.getEpochNumber()).mapToObj(epoch -> new MemberReport.EpochSummary(log.listVoters(epoch), log.findFirstIndex(epoch))).toList(),
                 headers.stream().filter(Header::startsTerm).count(),
                 headerHashes,
                 log.getConvictionHeights().keySet(),

@@ -13,8 +13,8 @@ import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.SignedConfigurationJson;
 
 /** A successor configuration with the signatures collected so far. */
-record ProposalFile(int version, SignedConfigurationJson proposal) {
-    static SignedConfiguration read(Path file) throws IOException {
+public record ProposalFile(int version, SignedConfigurationJson proposal) {
+    public static SignedConfiguration read(Path file) throws IOException {
         ProposalFile content = Json.read(file, ProposalFile.class);
         try {
             Json.checkVersion(content.version);
@@ -24,7 +24,7 @@ record ProposalFile(int version, SignedConfigurationJson proposal) {
         }
     }
 
-    static void write(Path file, SignedConfiguration proposal) throws IOException {
+    public static void write(Path file, SignedConfiguration proposal) throws IOException {
         Json.write(file, new ProposalFile(Domain.FORMAT_VERSION, SignedConfigurationJson.from(proposal)));
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
+import org.balvane.auditlog.format.MemberSet;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +71,9 @@ public final class LocalRun {
             runner.stopMember();
             return runner;
         });
-        return applyConcurrently(hosts, MemberHost::checkMember);
+        MemberSet leavers = template.readEpochs().getLeavers();
+MemberHost remaining = hosts.get(MemberSet.ofAll(hosts.size()).subtract(leavers).toArray()[0]);
+return applyConcurrently(hosts, host -> host.checkAgainst(leavers.contains(host.member()) ? remaining : host));
     }
 
     private interface Task<T, R> {

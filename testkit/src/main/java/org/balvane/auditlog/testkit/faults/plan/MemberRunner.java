@@ -1,7 +1,6 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.history.FaultKind;
@@ -29,7 +27,8 @@ import org.balvane.auditlog.testkit.liar.Lie;
 public final class MemberRunner {
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long WAIT_TIMEOUT_MILLIS = 120_000;
-    private static final int DISK_IMAGE_MIB = 4096;
+    private static final Duration IDLE_TIME = Duration.ofSeconds(3);
+private static final int DISK_IMAGE_MIB = 4096;
 
     private final MemberHost host;
     private final RunDirectory.Settings settings;
@@ -40,12 +39,16 @@ public final class MemberRunner {
     private final Firewall firewall;
     private final WorkloadProcess workload;
     private final Pruner pruner;
+private final PlannedEpochs epochs;
+private final Tenure tenure;
+private final OperatorTasks operator;
     private final MemberSet self;
     private final LocalCluster cluster;
     private final FaultInjector injector;
     private final boolean mayLie;
     private long planDelayMillis;
     private boolean isUpgraded;
+private boolean hasLoadEnded;
 
     public MemberRunner(MemberHost host, long planStartMillis) throws IOException, InterruptedException {
         this.host = host;
@@ -60,39 +63,53 @@ public final class MemberRunner {
         firewall = new Firewall(host, settings.hosts(), faults);
         workload = new WorkloadProcess(host, planStartMillis, faults);
         pruner = new Pruner(host);
+epochs = PlannedEpochs.of(host.run(), plan);
+tenure = new Tenure(host.member(), epochs);
+operator = new OperatorTasks(host, epochs);
         if (host.isVirtual()) {
             injector.changeImages(self, image -> image.create(DISK_IMAGE_MIB));
         }
         mayLie = plan.stream()
                 .anyMatch(step -> step.namesMember(host.member())
                         && (step.action() == Step.Action.LIE || step.action() == Step.Action.EQUIVOCATE));
-        // The old release does not know the newer lies.
-        isUpgraded = settings.oldRoot() == null || mayLie;
-    }
+        
+        isUpgraded = runsOnlyNewRelease();
+}
 
     /** Returns once the load has ended and the nodes have caught up. After a reboot, it skips the steps that are past. */
     public void runPlan() throws IOException, InterruptedException {
         Thread.sleep(Math.max(0, planStartMillis - System.currentTimeMillis()));
         long bootMillis = System.currentTimeMillis();
-        injector.launch(self);
-        workload.start();
-        for (Step step : plan) {
-            long dueMillis = getDueMillis(step);
-            // A virtual host never reboots. It starts late on a slow machine, and later steps depend on the first ones.
-            if (!host.isVirtual() && dueMillis < bootMillis && step.action() != Step.Action.END) {
-                resumeFault(step);
-                continue;
-            }
+        workload.stop();
+// A virtual host never reboots. It starts late on a slow machine, and later steps depend on the first ones.
+List<Step> pastSteps = plan.stream().takeWhile(step -> !host.isVirtual() && getDueMillis(step) < bootMillis && step.action() != Step.Action.END).toList();
+for (Step step : pastSteps) {
+resumeStep(step);
+}
+launchNodes();
+if (tenure.getPhase() == Tenure.Phase.VOTING) {
+startWorkload();
+}
+for (Step step : plan.subList(pastSteps.size(), plan.size())) {
+long dueMillis = getDueMillis(step);
             while (System.currentTimeMillis() < dueMillis) {
                 pollProcesses();
                 Thread.sleep(Math.clamp(dueMillis - System.currentTimeMillis(), 0, POLL_INTERVAL_MILLIS));
             }
-            if (step.members().equals(Step.LEADER) ? isLeader() : step.namesMember(host.member())) {
+            if (step.startsEpoch()) {
+enterEpoch(step);
+
+} else if (step.members().equals(Step.LEADER) ? isLeader() : step.namesMember(host.member())) {
                 performStep(step);
             }
         }
-        awaitCatchUp();
-    }
+        if (!epochs.getLeavers().contains(host.member())) {
+awaitCatchUp();
+if (epochs.codesHistory()) {
+rebuildFullCopies();
+}
+}
+}
 
     public long getEndMillis() {
         return getDueMillis(plan.getLast());
@@ -100,8 +117,9 @@ public final class MemberRunner {
 
     /** Stops the nodes, which seals their segments. */
     public void stopMember() throws IOException, InterruptedException {
-        pruner.stop();
-        stopNodes();
+        operator.stop();
+pruner.stop();
+stopNodes();
         history.close();
         if (host.isVirtual()) {
             injector.changeImages(self, DiskImage::convertToDirectory);
@@ -113,9 +131,14 @@ public final class MemberRunner {
     }
 
     /** Tracks a fault that a step before the reboot began, so that its end is recorded and P8 covers the member again. */
-    private void resumeFault(Step step) {
-        if (step.namesMember(host.member())) {
-            switch (step.action()) {
+    private void resumeStep(Step step) throws IOException, InterruptedException {
+if (step.startsEpoch()) {
+enterEpoch(step);
+} else if (step.namesMember(host.member())) {
+switch (step.action()) {
+case UPGRADE -> isUpgraded = true;
+case ROLL_BACK -> isUpgraded = runsOnlyNewRelease();
+case CONSENT -> operator.giveConsent();
                 case LIE ->
                     faults.trackFault(FaultKind.LYING, self, !step.argument().isEmpty());
                 case RESTORE, WIPE -> faults.trackFault(FaultKind.RECOVERING, self, true);
@@ -133,7 +156,7 @@ public final class MemberRunner {
                 pruner.stop();
                 injector.cutPower(self);
             }
-            case START -> injector.launch(self);
+            case START -> launchNodes();
             case PAUSE -> injector.pause(self);
             case RESUME -> injector.resume(self);
             case PARTITION ->
@@ -178,20 +201,20 @@ public final class MemberRunner {
             }
             case RESTART_CLIENT -> workload.restart();
             case PRUNE -> pruner.start();
-            case ROTATE_KEYS -> submitRotation();
-            case UPGRADE -> {
-                boolean needsRestart = !isUpgraded && !faults.isActive(FaultKind.DOWN);
-                isUpgraded = true;
-                if (needsRestart) {
-                    stopNodes();
-                    injector.launch(self);
-                }
-            }
+            case ROTATE_KEYS, CHANGE_MEMBERS, CODE_HISTORY -> throw new IllegalArgumentException("'" + step.formatLine() + "' concerns every member");
+case UPGRADE -> selectRelease(true);
+case ROLL_BACK -> selectRelease(runsOnlyNewRelease());
+case CONSENT -> operator.giveConsent();
             case AWAIT_ANSWERS -> {
-                awaitAnswers();
+if (workload.isRunning()) {
+awaitAnswers();
+}
                 planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
             }
-            case END -> workload.stop();
+            case END -> {
+hasLoadEnded = true;
+workload.stop();
+}
         }
     }
 
@@ -205,16 +228,43 @@ public final class MemberRunner {
         injector.stop(self);
     }
 
-    private void submitRotation() throws IOException {
-        try (Stream<Path> signatureFiles = Files.list(host.run().getRotationDirectory())) {
-            startCommand(
-                    "configuration",
-                    "submit",
-                    "--genesis",
-                    host.run().getGenesisFile(),
-                    "--client",
-                    host.getMemberDirectory().resolve("client.toml"),
-                    signatureFiles.toList());
+    /** The old release knows neither the newer lies nor newcomers. */
+private boolean runsOnlyNewRelease() {
+return settings.oldRoot() == null || mayLie || epochs.getNewcomers().contains(host.member());
+}
+
+private void launchNodes() throws IOException {
+        if (tenure.runsNodes()) {
+            injector.launch(self);
+        }
+    }
+
+    private void startWorkload() throws IOException {
+        if (host.member() < settings.clientCount() && !hasLoadEnded) {
+            workload.start();
+        }
+    }
+
+    private void selectRelease(boolean isNew) throws IOException, InterruptedException {
+        boolean needsRestart = isUpgraded != isNew && !faults.isActive(FaultKind.DOWN);
+        isUpgraded = isNew;
+        if (needsRestart) {
+            stopNodes();
+            launchNodes();
+        }
+    }
+
+    /** Follows a step that submits a configuration, whichever member it names. */
+    private void enterEpoch(Step step) throws IOException, InterruptedException {
+        if (tenure.applyStep(step)) {
+            workload.stop();
+            if (tenure.getPhase() == Tenure.Phase.JOINING) {
+                epochs.installConfigurations(tenure.getPlannedEpoch());
+                launchNodes();
+            }
+        }
+        if (step.namesMember(host.member())) {
+            operator.submitConfiguration(tenure.getPlannedEpoch());
         }
     }
 
@@ -229,9 +279,17 @@ public final class MemberRunner {
 
     private void pollProcesses() throws IOException, InterruptedException {
         workload.restartIfExited();
-        if (!isRunning()) {
-            return;
-        }
+if (!isRunning()) {
+return;
+}
+if (tenure.awaitsActivation() && tenure.observeEpoch(fetchLowestEpoch())) {
+if (tenure.runsNodes()) {
+startWorkload();
+} else {
+injector.stop(self);
+return;
+}
+}
         if (hasExitedNode()) {
             faults.recordDefect("a node exited by itself");
             injector.kill(self);
@@ -286,7 +344,9 @@ public final class MemberRunner {
         long deadlineMillis = System.currentTimeMillis() + WAIT_TIMEOUT_MILLIS;
         Thread.sleep(Duration.ofSeconds(2));
         while (!matchesAllNodes(metrics -> isReady(metrics)
-                && metrics.getOrDefault("auditlog_missing_blocks", 1.0) == 0
+                && metrics.getOrDefault("auditlog_epoch", 0.0) == epochs.getLastEpoch()
+&& metrics.getOrDefault("auditlog_missing_fragments", 0.0) == 0
+&& metrics.getOrDefault("auditlog_missing_blocks", 1.0) == 0
                 && metrics.getOrDefault("auditlog_checkpoint_age_seconds", 1.0) < 1
                 && metrics.getOrDefault("auditlog_certified_height", 0.0)
                         <= metrics.getOrDefault("auditlog_height", 0.0))) {
@@ -299,7 +359,32 @@ public final class MemberRunner {
         }
     }
 
-    private static boolean isReady(Map<String, Double> metrics) {
+    /** The checker reads segments, so each node rebuilds all coded ranges from its peers' fragments. */
+private void rebuildFullCopies() throws IOException, InterruptedException {
+if (!matchesAllNodes(metrics -> metrics.getOrDefault("auditlog_coded_size", 0.0) > 0)) {
+faults.recordDefect("no entry was coded");
+}
+// A member that has awaited answers ends its load later, and must not see this restart as a fault.
+for (double size = -1; size != fetchTreeSize(); Thread.sleep(IDLE_TIME)) {
+size = fetchTreeSize();
+}
+stopNodes();
+for (NodeId node : injector.getNodes(self)) {
+cluster.getDirectory().getMember(node.member()).updateNodeSettings(node.shard(), List.of("keep_full_copies = true"));
+}
+launchNodes();
+awaitCatchUp();
+}
+
+private double fetchTreeSize() {
+return fetchMetrics(new NodeId(host.member(), 0)).getOrDefault("auditlog_tree_size", 0.0);
+}
+
+private int fetchLowestEpoch() {
+return injector.getNodes(self).stream().mapToInt(node -> fetchMetrics(node).getOrDefault("auditlog_epoch", 0.0).intValue()).min().orElseThrow();
+}
+
+private static boolean isReady(Map<String, Double> metrics) {
         return metrics.getOrDefault("auditlog_ready", 0.0) == 1;
     }
 

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
+import org.balvane.auditlog.format.VerificationException;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.checker.proof.Epoch;
-import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.testkit.faults.system.Programs;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +17,23 @@ public record RunDirectory(Path path) {
     /**
      * What the hosts of a run share.
      *
-     * @param hosts one per member
+     * @param hosts one per member, newcomers included
      * @param rate entries a second of all members together
+     * @param clientCount how many members, from member 0 on, have clients
      * @param frontEndCount how many members, from member 0 on, also append through the gateway and the command
      * @param oldRoot a built checkout from which nodes start until their upgrade step, or null
      */
     public record Settings(
             List<String> hosts,
             int shardCount,
-            int rate,
-            int frontEndCount,
+            int rate, int clientCount, int frontEndCount,
             @Nullable String oldRoot) {}
 
-    /** Generates the cluster, and the signed configuration that the plan's key rotation submits. */
+    /** Generates the cluster, and the signed configurations that the plan submits. */
     public void prepareRun(Settings settings, List<Step> plan, List<String> nodeSettings) throws IOException {
-        Path hostsFile = Files.write(Files.createTempFile("hosts", ".txt"), settings.hosts());
+        PlannedEpochs epochs = PlannedEpochs.of(this, plan);
+List<String> founderHosts = settings.hosts().subList(0, settings.hosts().size() - epochs.getNewcomers().size());
+Path hostsFile = Files.write(Files.createTempFile("hosts", ".txt"), founderHosts);
         List<Object> arguments = new ArrayList<>(List.of(
                 "cluster",
                 "generate",
@@ -39,14 +41,14 @@ public record RunDirectory(Path path) {
                 path,
                 "--hosts",
                 hostsFile,
-                "--members",
-                settings.hosts().size(),
+                "--members", founderHosts.size(),
                 "--shards",
                 settings.shardCount(),
                 "--set",
                 "http_host = '0.0.0.0'"));
         nodeSettings.forEach(setting -> arguments.addAll(List.of("--set", setting)));
-        Programs.runAuditlog(arguments.toArray());
+        // The old release starts the cluster at its own ledger version.
+Programs.runProgram(settings.oldRoot() == null ? Programs.getAuditlog() : Path.of(settings.oldRoot(), "bin/auditlog"), arguments);
         Files.delete(hostsFile);
         Files.write(
                 path.resolve("plan.txt"), plan.stream().map(Step::formatLine).toList());
@@ -54,13 +56,10 @@ public record RunDirectory(Path path) {
         for (int member = 0; member < settings.frontEndCount(); member++) {
             FrontEnds.configureGateway(getMemberDirectory(member));
         }
-        Files.createDirectory(getRotationDirectory());
-        for (Step step : plan) {
-            if (step.action() == Step.Action.ROTATE_KEYS) {
-                signRotation(
-                        Step.parseMembers(step.argument()), settings.hosts().size());
-                break;
-            }
+        try {
+            epochs.signAll(settings.hosts());
+        } catch (VerificationException e) {
+            throw new IllegalArgumentException("the plan has an invalid change: " + e.getMessage(), e);
         }
     }
 
@@ -76,38 +75,12 @@ public record RunDirectory(Path path) {
         return new ClusterDirectory(path).getGenesisFile();
     }
 
-    Path getRotationDirectory() {
-        return path.resolve("rotation");
-    }
+    PlannedEpochs readEpochs() throws IOException {
+return PlannedEpochs.of(this, readPlan());
+}
 
     Path getMemberDirectory(int member) {
         return new ClusterDirectory(path).getMember(member).path();
     }
 
-    private void signRotation(MemberSet members, int memberCount) throws IOException {
-        Path proposalFile = path.resolve("proposal.json");
-        List<Object> arguments = new ArrayList<>(
-                List.of("configuration", "propose", "--genesis", getGenesisFile(), "--output", proposalFile));
-        for (int member : members) {
-            Path directory = getMemberDirectory(member);
-            Programs.runAuditlog("member", "rotate", "--directory", directory, "--genesis", getGenesisFile());
-            arguments.addAll(List.of("--member", member + "=" + directory.resolve("descriptor.json")));
-        }
-        String hash = Programs.runAuditlog(arguments.toArray()).replaceAll("(?s).*hash (\\p{XDigit}{64}).*", "$1");
-        List<Path> inputFiles = List.of(proposalFile);
-        for (String phase : List.of("endorse", "confirm", "sign")) {
-            Path outputDirectory =
-                    phase.equals("sign") ? getRotationDirectory() : Files.createDirectory(path.resolve(phase));
-            List<Path> outputFiles = new ArrayList<>();
-            for (int member = 0; member < Epoch.computeQuorum(memberCount); member++) {
-                outputFiles.add(outputDirectory.resolve(member + ".json"));
-                List<Object> command =
-                        new ArrayList<>(List.of("configuration", phase, "--genesis", getGenesisFile(), "--hash", hash));
-                command.addAll(List.of("--directory", getMemberDirectory(member), "--output", outputFiles.getLast()));
-                command.addAll(inputFiles);
-                Programs.runAuditlog(command.toArray());
-            }
-            inputFiles = outputFiles;
-        }
-    }
 }

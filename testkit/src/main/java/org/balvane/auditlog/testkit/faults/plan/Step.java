@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
+import java.util.stream.Stream;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,8 +56,19 @@ public record Step(double seconds, Action action, String members, String argumen
         PRUNE,
         /** Submits a configuration that replaces the signing keys of the members in the argument. */
         ROTATE_KEYS,
+        /**
+         * Submits a change of the members, such as {@code +7,+8,-0}. Newcomers have the next numbers, and start now. Leavers end their
+         * load now, and stop once they are retired. Outside its membership, a member starts no process.
+         */
+        CHANGE_MEMBERS,
+        /** Submits a policy that codes the history which is older than the argument's seconds. */
+        CODE_HISTORY,
         /** Restarts the nodes of the old release with this one. */
         UPGRADE,
+        /** Restarts the nodes with the old release. */
+        ROLL_BACK,
+        /** Consents to the newest ledger version. */
+        CONSENT,
         /** Delays the member's later steps until its workload gets a receipt and a read. */
         AWAIT_ANSWERS,
         /** Ends the load. The last step of a plan, after every fault is undone. */
@@ -78,7 +91,20 @@ public record Step(double seconds, Action action, String members, String argumen
         return MemberSet.parse(text, Limits.MAX_MEMBER_COUNT);
     }
 
-    Set<Lie> parseLies() {
+    /** Returns whether the step submits a configuration. Those of a plan have consecutive epochs. */
+boolean startsEpoch() {
+return action == Action.ROTATE_KEYS || action == Action.CHANGE_MEMBERS || action == Action.CODE_HISTORY;
+}
+
+MemberSet parseNewcomers() {
+return parseChangedMembers("+");
+}
+
+MemberSet parseLeavers() {
+return parseChangedMembers("-");
+}
+
+Set<Lie> parseLies() {
         return Lies.parse(argument.isEmpty() ? List.of() : List.of(argument.split(",", -1)));
     }
 
@@ -93,7 +119,17 @@ public record Step(double seconds, Action action, String members, String argumen
                 || (!members.equals(LEADER) && parseMembers(members).contains(member));
     }
 
-    private static Step parseLine(String line) {
+    private MemberSet parseChangedMembers(String sign) {
+if (action != Action.CHANGE_MEMBERS) {
+return MemberSet.EMPTY;
+}
+if (!argument.matches("[+-]\\d+(,[+-]\\d+)*")) {
+throw new IllegalArgumentException("the change is '" + argument + "'; expected signed numbers, such as +7,-0");
+}
+return MemberSet.of(Stream.of(argument.split(",", -1)).filter(item -> item.startsWith(sign)).mapToInt(item -> Integer.parseInt(item.substring(1))).toArray());
+}
+
+private static Step parseLine(String line) {
         String[] words = line.strip().split("\\s+", -1);
         if (words.length < 3 || words.length > 4 || !words[2].matches("all|leader|\\d+(,\\d+)*")) {
             throw new IllegalArgumentException(

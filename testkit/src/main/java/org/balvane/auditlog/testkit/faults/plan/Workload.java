@@ -94,7 +94,7 @@ public final class Workload {
         startTask(() -> workload.readers.probeNodes(true));
         startTask(() -> workload.readers.probeNodes(false));
         startTask(() -> workload.appendEntries(
-                (double) settings.rate() / settings.hosts().size()));
+                (double) settings.rate() / settings.clientCount()));
     }
 
     private static void startTask(Task task) {

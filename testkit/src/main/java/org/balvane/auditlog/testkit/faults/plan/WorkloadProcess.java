@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
-import java.util.Objects;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.testkit.faults.FaultState;
@@ -26,19 +25,27 @@ final class WorkloadProcess {
     }
 
     void start() throws IOException {
-        recordDown();
-        launchProcess();
-    }
+recordDown();
+launchProcess();
+}
+
+boolean isRunning() {
+return process != null;
+}
 
     void stop() throws InterruptedException {
         recordDown();
-        Objects.requireNonNull(process).destroyForcibly().waitFor();
-        process = null;
+        if (process != null) {
+process.destroyForcibly().waitFor();
+process = null;
+}
     }
 
     void restart() throws IOException, InterruptedException {
-        stop();
-        launchProcess();
+        if (isRunning()) {
+stop();
+launchProcess();
+}
     }
 
     void restartIfExited() throws IOException {
@@ -50,7 +57,9 @@ final class WorkloadProcess {
 
     /** A {@link PrintStream} ignores the broken pipe of a workload that has just exited. */
     void requestHandover() {
-        new PrintStream(Objects.requireNonNull(process).getOutputStream(), true, UTF_8).println();
+        if (process != null) {
+new PrintStream(process.getOutputStream(), true, UTF_8).println();
+}
     }
 
     private void recordDown() {
