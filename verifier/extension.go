@@ -20,10 +20,17 @@ type recoveryPoint struct {
 	block         blockID
 	certifiedSize uint64
 	treeRoots     []hash
+	lostSpans     []logSpan
+}
+
+type logSpan struct{ firstHeight, lastHeight, firstIndex, endIndex uint64 }
+
+func (d *decoder) readLogSpan() logSpan {
+	return logSpan{d.readU64(), d.readU64(), d.readU64(), d.readU64()}
 }
 
 func (d *decoder) readRecoveryPoint() recoveryPoint {
-	point := recoveryPoint{d.readU16(), d.readBlockID(), d.readU64(), readList(d, 1024, (*decoder).readHash)}
+	point := recoveryPoint{d.readU16(), d.readBlockID(), d.readU64(), readList(d, 1024, (*decoder).readHash), readList(d, 1024, (*decoder).readLogSpan)}
 	require(len(point.treeRoots) > 0, "the recovery point of shard %d has no tree root", point.shard)
 	return point
 }

@@ -31,6 +31,7 @@ T = TypeVar("T")
 SIGNATURE_LENGTH = 64
 _KEY_LENGTH = 32
 _BLOCK_ID_LENGTH = 52
+_LOG_SPAN_LENGTH = 32
 _EXTENSION_FLAG = 0x8000
 _MAX_REVOKED_CLIENT_COUNT = 65536
 _NAME = re.compile(r"[a-z0-9][a-z0-9._-]{0,62}")
@@ -116,6 +117,7 @@ class RecoveryPoint:
     block_id: bytes
     certified_size: int
     tree_roots: tuple[bytes, ...]
+    lost_spans: tuple[bytes, ...]
 
     @staticmethod
     def from_json(value: JsonValue) -> "RecoveryPoint":
@@ -129,10 +131,13 @@ class RecoveryPoint:
         shard, block_id, certified_size = decoder.read_u16(), decoder.read_raw(_BLOCK_ID_LENGTH), decoder.read_u64()
         tree_roots = decoder.read_list(lambda root: root.read_raw(HASH_LENGTH))
         check_range("the count of tree roots", len(tree_roots), 1, 1024)
-        return RecoveryPoint(shard, block_id, certified_size, tree_roots)
+        lost_spans = decoder.read_list(lambda span: span.read_raw(_LOG_SPAN_LENGTH))
+        check_range("the count of lost spans", len(lost_spans), 0, 1024)
+        return RecoveryPoint(shard, block_id, certified_size, tree_roots, lost_spans)
 
     def encode(self) -> bytes:
-        return self.shard.to_bytes(2) + self.block_id + self.certified_size.to_bytes(8) + encode_list(self.tree_roots)
+        prefix = self.shard.to_bytes(2) + self.block_id + self.certified_size.to_bytes(8)
+        return prefix + encode_list(self.tree_roots) + encode_list(self.lost_spans)
 
 
 @dataclass(frozen=True)

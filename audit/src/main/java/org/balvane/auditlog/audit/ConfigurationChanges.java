@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RetentionPolicy;
 
@@ -69,11 +70,14 @@ public final class ConfigurationChanges {
         subtract(next.revokedClients(), previous.revokedClients()).forEach(client -> changes.add(client + ": revoked"));
         subtract(previous.revokedClients(), next.revokedClients())
                 .forEach(client -> changes.add(client + ": no longer revoked"));
-        next.extension()
-                .recoveryPoints()
-                .forEach(point -> changes.add("shard " + point.shard() + ": restarts after a disaster from height "
-                        + point.block().height() + " of term " + point.block().term() + ", with at least "
-                        + point.certifiedSize() + " entries; any later entry is lost"));
+        for (RecoveryPoint point : next.extension().recoveryPoints()) {
+            changes.add("shard " + point.shard() + ": restarts after a disaster from height "
+                    + point.block().height() + " of term " + point.block().term() + ", with at least "
+                    + point.certifiedSize() + " entries; any later entry is lost");
+            point.lostSpans()
+                    .forEach(span -> changes.add("shard " + point.shard() + ": too few fragments remain of " + span
+                            + ", which are lost unless a node or archive has a full copy"));
+        }
         Map<String, Long> oldSettings = previous.extension().settings();
         Map<String, Long> newSettings = next.extension().settings();
         newSettings.forEach((name, value) -> {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.BlockHeader;
@@ -319,7 +320,8 @@ final class ShardAudit implements Closeable {
                                 + (gap.end().size() - gap.start().size()) + " entries before index "
                                 + gap.end().size() + " (heights " + (gap.start().height() + 1) + " to "
                                 + gap.end().height() + ")"
-                                + (kind == Finding.Kind.CODED ? "; their signed headers verify" : "")));
+                                + (kind == Finding.Kind.CODED ? "; their signed headers verify" : "")
+                                + describeRecordedLosses(chain, gap)));
             }
         }
         if (firstFork != null) {
@@ -344,6 +346,15 @@ final class ShardAudit implements Closeable {
                             + longestExtension.getCheckpoint().treeSize()));
         }
         return findings;
+    }
+
+    private String describeRecordedLosses(ConfigurationChain chain, Coverage.Span gap) {
+        return chain.listLostSpans(shard).stream()
+                .filter(span ->
+                        span.overlapsHeights(gap.start().height() + 1, gap.end().height()))
+                .map(span -> "; the disaster recovery of epoch " + chain.findRecoveryEpoch(shard)
+                        + " could not rebuild " + span)
+                .collect(Collectors.joining());
     }
 
     ShardReport createReport(boolean complete, ConfigurationChain chain) {

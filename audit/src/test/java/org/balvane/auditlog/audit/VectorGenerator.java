@@ -35,6 +35,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.LedgerUpgrade;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
@@ -433,7 +434,7 @@ final class VectorGenerator {
                 chain.getState().getFrontier().subtreeRoots().reversed(),
                 certified);
         addReceipt("beyond-the-recovery-point", receipt, false);
-        chain.appendRecords(List.of(chain.signRecovery(certifiedHeight)));
+        chain.appendRecords(List.of(chain.signRecovery(certifiedHeight, new LogSpan(1, 1, 0, 0))));
         chain.appendEntries(1, 20);
     }
 

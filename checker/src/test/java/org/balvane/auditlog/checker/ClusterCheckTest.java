@@ -26,7 +26,8 @@ final class ClusterCheckTest {
     private static final long START_MILLIS = 1000;
     private static final long END_MILLIS = 61_000;
 
-    private final List<MemberReport.EpochSummary> epochs = new ArrayList<>(List.of(new MemberReport.EpochSummary(List.of(0, 1, 2, 3), 0)));
+    private final List<MemberReport.EpochSummary> epochs =
+            new ArrayList<>(List.of(new MemberReport.EpochSummary(List.of(0, 1, 2, 3), 0)));
     private final List<Operation> operations = new ArrayList<>();
     private final List<Event.Fault> faults = new ArrayList<>();
     private final Map<Long, String> lastMembersHeaders = new HashMap<>(Map.of(1L, "a"));
@@ -185,26 +186,26 @@ final class ClusterCheckTest {
     }
 
     /** Member 3 has left at the start, after which 0, 1 and 2 are all needed. */
-@ParameterizedTest
-@CsvSource({"3, true", "2, false"})
-void judgesAPauseByTheVotersOfItsEpoch(int failedMember, boolean isViolation) {
-epochs.add(new MemberReport.EpochSummary(List.of(0, 1, 2), 1));
-addFault(failedMember, FaultKind.DOWN, List.of(), 10_500, 40_000);
-operations.removeIf(operation -> isBetween(operation, 10_500, 40_100));
+    @ParameterizedTest
+    @CsvSource({"3, true", "2, false"})
+    void judgesAPauseByTheVotersOfItsEpoch(int failedMember, boolean isViolation) {
+        epochs.add(new MemberReport.EpochSummary(List.of(0, 1, 2), 1));
+        addFault(failedMember, FaultKind.DOWN, List.of(), 10_500, 40_000);
+        operations.removeIf(operation -> isBetween(operation, 10_500, 40_100));
 
-assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
-}
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
+    }
 
-@ParameterizedTest
-@CsvSource({"1, true", "1000000000, false"})
-void judgesAReceiptByTheQuorumOfItsEpoch(long firstIndex, boolean isViolation) {
-epochs.add(new MemberReport.EpochSummary(List.of(0, 1, 2), firstIndex));
-addFault(2, FaultKind.DOWN, List.of(), 10_500, 20_000);
+    @ParameterizedTest
+    @CsvSource({"1, true", "1000000000, false"})
+    void judgesAReceiptByTheQuorumOfItsEpoch(long firstIndex, boolean isViolation) {
+        epochs.add(new MemberReport.EpochSummary(List.of(0, 1, 2), firstIndex));
+        addFault(2, FaultKind.DOWN, List.of(), 10_500, 20_000);
 
-assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P7) : Set.of());
-}
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P7) : Set.of());
+    }
 
-private static Operation createOperation(
+    private static Operation createOperation(
             int member, Operation.Kind kind, long startMillis, long endMillis, long position, long certifiedSize) {
         return new Operation(member, kind, 1000 * startMillis, 1000 * endMillis, position, certifiedSize, List.of());
     }
@@ -230,7 +231,9 @@ private static Operation createOperation(
                     boolean isLast = member == MEMBER_COUNT - 1;
                     MemberReport.Shard shard = new MemberReport.Shard(
                             0,
-                            isLast ? lastMembersTreeSize : Long.MAX_VALUE, epochs, 1,
+                            isLast ? lastMembersTreeSize : Long.MAX_VALUE,
+                            epochs,
+                            1,
                             isLast ? lastMembersHeaders : Map.of(1L, "a"),
                             isLast ? lastMembersConvictedMembers : convictedMembers,
                             isLast ? lastMembersConvictedMembers : convictedMembers,

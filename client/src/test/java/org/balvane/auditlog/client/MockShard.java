@@ -296,7 +296,8 @@ final class MockShard implements AutoCloseable {
                         0,
                         point.computeId(),
                         point.treeSize(),
-                        List.of(point.summary().treeRoot())))));
+                        List.of(point.summary().treeRoot()),
+                        List.of()))));
         Map<Integer, Signature> signatures = new HashMap<>();
         network.keys.adminKeys.forEach(key -> signatures.put(signatures.size(), key.sign(next.getSignedMessage())));
         chain = chain.extend(new SignedConfiguration(next, MemberSignatures.of(signatures)));

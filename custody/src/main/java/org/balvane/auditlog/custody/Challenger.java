@@ -63,7 +63,7 @@ final class Challenger {
             Custody custody = store.getCatalog().read(number);
             List<Integer> fragments = FragmentAssignment.compute(state.getConfigurations(), custody.code())
                     .getFragments(member);
-            recordResult(member, number, hasFragments(member, fragments, custody));
+            recordResult(member, number, store.isLost(custody.range()) || hasFragments(member, fragments, custody));
         }
     }
 

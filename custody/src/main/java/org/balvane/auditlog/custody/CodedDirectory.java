@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.NavigableSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.BlockHeader;
@@ -82,6 +83,10 @@ public record CodedDirectory(Path path) {
                 return new Verdict(start, last.height(), filePath + " is damaged: " + e.getMessage());
             }
         }
+    }
+
+    NavigableSet<Long> listNumbers() throws IOException {
+        return getLayout().listAllNumbers();
     }
 
     /** Returns the lowest number that has a file, or 0. */

@@ -24,6 +24,7 @@ record CodedLayout(Path directory) {
     /** Bounds the size of a directory. */
     private static final int BUCKET_RANGE_COUNT = 4096;
 
+    private static final String BUCKET_GLOB = "[0-9]".repeat(5);
     private static final String PENDING_NAME = "pending";
     private static final Pattern RANGE_NAME = Pattern.compile("([0-9]{9})\\.range");
 
@@ -82,9 +83,17 @@ record CodedLayout(Path directory) {
         return (number / BUCKET_RANGE_COUNT + 1) * BUCKET_RANGE_COUNT;
     }
 
+    NavigableSet<Long> listAllNumbers() throws IOException {
+        NavigableSet<Long> numbers = new TreeSet<>();
+        for (Path bucket : listSorted(directory, BUCKET_GLOB)) {
+            numbers.addAll(listNumbers(bucket));
+        }
+        return numbers;
+    }
+
     /** Returns the lowest number that has a range file, or -1. */
     long findFirstNumber() throws IOException {
-        for (Path bucket : listSorted(directory, "[0-9][0-9][0-9][0-9][0-9]")) {
+        for (Path bucket : listSorted(directory, BUCKET_GLOB)) {
             NavigableSet<Long> numbers = listNumbers(bucket);
             if (!numbers.isEmpty()) {
                 return numbers.first();

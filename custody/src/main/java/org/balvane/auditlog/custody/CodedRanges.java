@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.history.Custody;
@@ -49,6 +50,11 @@ final class CodedRanges implements CodedHistory {
     }
 
     @Override
+    public List<LogSpan> listLostSpans() {
+        return store.getLostSpans();
+    }
+
+    @Override
     public long getCertifiedHeight() {
         return store.getCatalog().getSeries().lastHeight();
     }
@@ -79,7 +85,7 @@ final class CodedRanges implements CodedHistory {
     @Override
     public <T> T query(long height, HistorySection.Query<T> query) {
         try {
-            return query.run(new Section(store.getCatalog().findByHeight(Math.max(height, getFirstHeight()))));
+            return query.run(new Section(store.getCatalog().findByHeight(findCeilingHeight(height))));
         } catch (IOException | UncheckedIOException | FormatException e) {
             throw new HistoryUnavailableException(
                     HistoryUnavailableException.Reason.DAMAGED, "cannot read the coded height " + height + ": " + e);

@@ -78,6 +78,8 @@ final class Custodian {
         if (!store.getFragments().update(state)) {
             return false;
         }
+        store.setLostSpans(host.getConfigurations()
+                .listLostSpans(state.getHeader().origin().shard()));
         store.dropDamagedRows();
         if (!isPendingRead) {
             RangeFile file = store.readPending();
@@ -187,7 +189,7 @@ final class Custodian {
             store.publish(
                     store.getLayout().getPendingFile(),
                     store.getLayout().getRangeFile(custody.range().number()));
-        } else {
+        } else if (!store.isLost(custody.range())) {
             restoreFile(custody, state);
         }
         store.markHeld(custody.range());
@@ -202,7 +204,9 @@ final class Custodian {
             return false;
         }
         Custody custody = store.getCatalog().read(number);
-        if (fragments.hasNewIndexes(custody.code()) && !store.queryFile(custody, fragments::isComplete)) {
+        if (fragments.hasNewIndexes(custody.code())
+                && !store.isLost(custody.range())
+                && !store.queryFile(custody, fragments::isComplete)) {
             restoreFile(custody, state);
         }
         fragments.setSweptCount(number + 1);

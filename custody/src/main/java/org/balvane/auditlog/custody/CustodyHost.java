@@ -2,6 +2,7 @@ package org.balvane.auditlog.custody;
 
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
@@ -15,6 +16,9 @@ public interface CustodyHost {
 
     /** The message may be lost. */
     void send(MemberSet recipients, Bytes message);
+
+    /** Returns the newest configurations that the node knows, which its shard may not have activated yet. */
+    ConfigurationChain getConfigurations();
 
     /** Offers a record to the log. */
     void submitRecord(ControlRecord record);

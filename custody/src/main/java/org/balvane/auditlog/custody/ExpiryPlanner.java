@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -45,7 +46,7 @@ record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
         long cutoffWindow = now.window() - retentionMillis / LedgerState.WINDOW_MILLIS;
         for (long number : List.of(expiredCount + count - 1, expiredCount)) {
             RangeDescriptor range = catalog.read(number).range();
-            if (isPast(range, cutoffMillis, cutoffWindow, state.getHeader().height())) {
+            if (isPast(range, cutoffMillis, cutoffWindow, state)) {
                 return range;
             }
         }
@@ -53,12 +54,17 @@ record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
     }
 
     /** An audit starts at the first stored checkpoint after {@code range}, so the entries up to any member's must be past their retention too. */
-    private boolean isPast(RangeDescriptor range, long cutoffMillis, long cutoffWindow, long newestHeight)
+    private boolean isPast(RangeDescriptor range, long cutoffMillis, long cutoffWindow, LedgerState state)
             throws IOException {
         long nextEndHeight = catalog.read(range.number() + 1).range().lastHeight();
-        long startHeight = Math.min(nextEndHeight, range.lastHeight() + LogHistory.TARGET_RANGE_BLOCK_COUNT)
-                + MAX_CHECKPOINT_DISTANCE;
-        if (range.timeMillis() >= cutoffMillis || startHeight >= newestHeight) {
+        // A header that a disaster has lost is bounded by the next one that exists.
+        long startHeight = LogSpan.skipHeights(
+                state.getConfigurations()
+                        .listLostSpans(state.getHeader().origin().shard()),
+                Math.min(nextEndHeight, range.lastHeight() + LogHistory.TARGET_RANGE_BLOCK_COUNT)
+                        + MAX_CHECKPOINT_DISTANCE);
+        if (range.timeMillis() >= cutoffMillis
+                || startHeight >= state.getHeader().height()) {
             return false;
         }
         LedgerSummary start = history.readParentHeader(startHeight + 1).summary();

@@ -59,8 +59,16 @@ public final class FragmentStore implements Closeable {
 
     /** Lists the numbers of the files in the bucket of {@code number}. */
     NavigableSet<Long> listBucket(long number) throws IOException {
+        return listNumbers(getBucketPrefix(number));
+    }
+
+    NavigableSet<Long> listAllNumbers() throws IOException {
+        return listNumbers(prefix);
+    }
+
+    private NavigableSet<Long> listNumbers(String keyPrefix) throws IOException {
         NavigableSet<Long> numbers = new TreeSet<>();
-        for (Archive.StoredFile file : runOnNewArchive(store -> store.listFiles(getBucketPrefix(number)))) {
+        for (Archive.StoredFile file : runOnNewArchive(store -> store.listFiles(keyPrefix))) {
             long listed = CodedLayout.parseNumber(file.key());
             if (listed >= 0 && file.key().equals(getKey(listed))) {
                 numbers.add(listed);

@@ -7,9 +7,15 @@ import java.nio.file.Path;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.storage.PageCache;
 import org.balvane.auditlog.storage.ReadableFile;
+import org.jspecify.annotations.Nullable;
 
 /** Where the bytes of a {@link RangeFile} are. Each call opens the file anew, and throws {@link NoSuchFileException} if it is absent. */
 interface RangeLocation {
+    static RangeLocation of(CodedLayout layout, @Nullable FragmentStore store, long number) {
+        Local local = new Local(layout.getRangeFile(number));
+        return store == null ? local : new Movable(local, store.locateFile(number));
+    }
+
     long readSize() throws IOException;
 
     /** Throws {@link FormatException} if the file ends before {@code length} bytes. */

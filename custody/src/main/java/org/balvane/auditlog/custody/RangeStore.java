@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.ledger.CertifiedRanges;
@@ -42,6 +44,7 @@ public final class RangeStore {
     private volatile @Nullable RangeDescriptor lastHeld;
     private volatile @Nullable RangeFile pending;
     private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
+    private volatile List<LogSpan> lostSpans = List.of();
     private final AssignedFragments fragments;
 
     interface FileQuery<T> {
@@ -84,6 +87,23 @@ public final class RangeStore {
 
     CertifiedRanges.Prefix getExpired() {
         return expired;
+    }
+
+    List<LogSpan> getLostSpans() {
+        return lostSpans;
+    }
+
+    /** Ranges in {@code spans} count as held without a file, and are neither read nor repaired. The files and full copies that exist stay. */
+    void setLostSpans(List<LogSpan> spans) {
+        if (!spans.equals(lostSpans)) {
+            lostSpans = spans;
+            lastHeld = null;
+            suspects.clear();
+        }
+    }
+
+    boolean isLost(RangeDescriptor range) {
+        return lostSpans.stream().anyMatch(span -> span.overlapsHeights(range.firstHeight(), range.lastHeight()));
     }
 
     boolean isHeld(long number) {
@@ -267,9 +287,7 @@ public final class RangeStore {
     }
 
     private RangeLocation locateFile(Custody custody) {
-        long number = custody.range().number();
-        RangeLocation.Local local = new RangeLocation.Local(layout.getRangeFile(number));
-        return fragmentStore == null ? local : new RangeLocation.Movable(local, fragmentStore.locateFile(number));
+        return RangeLocation.of(layout, fragmentStore, custody.range().number());
     }
 
     private RangeFile openFile(Custody custody) throws IOException {
@@ -288,6 +306,7 @@ public final class RangeStore {
         String description = "cannot read " + locateFile(custody) + ": " + cause;
         if (!Thread.currentThread().isInterrupted()
                 && number >= expired.rangeCount()
+                && !isLost(custody.range())
                 && suspects.size() < MAX_SUSPECT_COUNT
                 && suspects.putIfAbsent(number, custody.range()) == null) {
             onDamage.accept(description);

@@ -3,6 +3,7 @@ package org.balvane.auditlog.custody;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the fragments in several members' data directories or fragment stores back into ordinary segments, without a cluster. The directories may be
  * damaged or forged. It starts at the first checkpoint in the ranges that have not expired, and stops at the first range that has too few
- * intact fragments.
+ * intact fragments, unless a disaster recovery has recorded losses.
  */
 public final class SegmentRebuilder {
     private final List<CodedDirectory> directories;
@@ -88,16 +89,33 @@ public final class SegmentRebuilder {
         try {
             for (long number = findFirstNumber(); ; number++) {
                 List<RangeFile> files = selectFiles(number);
+                if (!hasEnoughFragments(files)
+                        && !chain.listLostSpans(origin.shard()).isEmpty()) {
+                    NavigableSet<Long> numbers = new TreeSet<>();
+                    for (CodedDirectory directory : directories) {
+                        numbers.addAll(directory.listNumbers());
+                    }
+                    number = findRebuildable(numbers.tailSet(number, false), number);
+                    files = selectFiles(number);
+                    closeSegment();
+                    hasStarted = false;
+                }
                 if (isUncertified(files)) {
                     return;
                 }
                 rebuildRange(files);
             }
         } finally {
-            if (segment != null) {
-                segment.close();
-            }
+            closeSegment();
         }
+    }
+
+    private void closeSegment() throws IOException {
+        if (segment != null) {
+            segment.close();
+        }
+        segment = null;
+        segmentStart = null;
     }
 
     /** Members delete expired ranges at different times, so this is the lowest that enough of them still have. */
@@ -106,13 +124,14 @@ public final class SegmentRebuilder {
         for (CodedDirectory directory : directories) {
             numbers.add(directory.findFirstNumber());
         }
-        for (long number : numbers) {
-            List<RangeFile> files = selectFiles(number);
-            if (hasEnoughFragments(files)) {
-                return number;
-            }
-        }
-        return numbers.first();
+        return findRebuildable(numbers, numbers.first());
+    }
+
+    private long findRebuildable(Collection<Long> numbers, long fallback) {
+        return numbers.stream()
+                .filter(number -> hasEnoughFragments(selectFiles(number)))
+                .findFirst()
+                .orElse(fallback);
     }
 
     /** Members write their pending files at different times, so too few of those are no loss. */

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -180,6 +181,11 @@ final class TestNode implements CustodyHost, Closeable {
                 }
             }
         }
+    }
+
+    @Override
+    public ConfigurationChain getConfigurations() {
+        return shard.chain.getState().getConfigurations();
     }
 
     @Override

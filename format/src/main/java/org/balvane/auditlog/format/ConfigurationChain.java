@@ -186,6 +186,13 @@ public final class ConfigurationChain {
         return 0;
     }
 
+    /** Returns the coded ranges of {@code shard} that its last disaster recovery could not rebuild. */
+    public List<LogSpan> listLostSpans(int shard) {
+        RecoveryPoint point =
+                getConfiguration(findRecoveryEpoch(shard)).extension().findRecoveryPoint(shard);
+        return point == null ? List.of() : point.lostSpans();
+    }
+
     private Stream<RecoveryPoint> findLaterRecoveryPoints(int shard, int epoch) {
         return recoveries.stream()
                 .filter(recovery -> recovery.epoch() > epoch)

@@ -8,13 +8,18 @@ import java.util.List;
  * @param block the highest lock or checkpoint that any surviving copy proves
  * @param certifiedSize the tree size of the highest surviving checkpoint
  * @param treeRoots the roots from that checkpoint's to that of {@code block}
+ * @param lostSpans the coded ranges that have too few fragments left, in ascending order. They replace those of an earlier point
  */
-public record RecoveryPoint(int shard, BlockId block, long certifiedSize, List<Hash> treeRoots) implements Encodable {
+public record RecoveryPoint(int shard, BlockId block, long certifiedSize, List<Hash> treeRoots, List<LogSpan> lostSpans)
+        implements Encodable {
     public static final int MAX_ROOT_COUNT = 1024;
+    public static final int MAX_SPAN_COUNT = 1024;
 
     public RecoveryPoint {
         FormatException.checkRange("tree root count", treeRoots.size(), 1, MAX_ROOT_COUNT);
+        FormatException.checkRange("lost span count", lostSpans.size(), 0, MAX_SPAN_COUNT);
         treeRoots = List.copyOf(treeRoots);
+        lostSpans = List.copyOf(lostSpans);
     }
 
     public static RecoveryPoint readFrom(Decoder decoder) {
@@ -22,7 +27,8 @@ public record RecoveryPoint(int shard, BlockId block, long certifiedSize, List<H
                 decoder.readU16(),
                 BlockId.readFrom(decoder),
                 decoder.readU64(),
-                decoder.readList("tree root", MAX_ROOT_COUNT, Decoder::readHash));
+                decoder.readList("tree root", MAX_ROOT_COUNT, Decoder::readHash),
+                decoder.readList("lost span", MAX_SPAN_COUNT, LogSpan::readFrom));
     }
 
     /** Returns whether the restarted log holds the leaf that {@code checkpoint}, of an earlier epoch, has at {@code index}. */
@@ -32,6 +38,10 @@ public record RecoveryPoint(int shard, BlockId block, long certifiedSize, List<H
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeU16(shard).write(block).writeI64(certifiedSize).writeList(treeRoots);
+        encoder.writeU16(shard)
+                .write(block)
+                .writeI64(certifiedSize)
+                .writeList(treeRoots)
+                .writeList(lostSpans);
     }
 }

@@ -70,7 +70,8 @@ public final class RandomValues {
                                 random.nextInt(100),
                                 create(BlockId.class),
                                 random.nextLong(1L << 40),
-                                createMany(Hash.class, random.nextInt(1, 4)))),
+                                createMany(Hash.class, random.nextInt(1, 4)),
+                                List.of(create(LogSpan.class)))),
                 Map.entry(Bundle.class, this::createBundle),
                 Map.entry(Block.class, this::createBlock));
     }

@@ -69,9 +69,7 @@ public final class ClusterMembers {
             Files.move(keys.path(), target.path());
         }
         List<String> addresses = chain.getNewest().members().get(member).addresses();
-List<Integer> ports = addresses.stream()
-                .map(HostAddresses::getPort)
-                .toList();
+        List<Integer> ports = addresses.stream().map(HostAddresses::getPort).toList();
         if (!Files.exists(target.getClientFile())) {
             ClusterGenerator.createClients(directory, chain, member, ports.getLast() + ClusterGenerator.PORTS_PER_NODE);
         }

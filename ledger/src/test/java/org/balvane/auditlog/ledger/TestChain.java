@@ -29,6 +29,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.LedgerUpgrade;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
@@ -199,7 +200,7 @@ public final class TestChain {
     }
 
     /** Returns a successor that restarts this shard from the checkpoint at {@code certifiedHeight}, and a lock on the newest block. */
-    public SignedConfiguration signRecovery(long certifiedHeight) {
+    public SignedConfiguration signRecovery(long certifiedHeight, LogSpan... lostSpans) {
         Configuration current = getState().getConfigurations().getNewest();
         RecoveryPoint point = new RecoveryPoint(
                 shard,
@@ -208,7 +209,8 @@ public final class TestChain {
                 states.stream()
                         .skip(certifiedHeight)
                         .map(state -> state.getHeader().summary().treeRoot())
-                        .toList());
+                        .toList(),
+                List.of(lostSpans));
         return signConfiguration(
                 current.members(), current.revokedClients(), current.extension().withRecoveryPoints(List.of(point)));
     }

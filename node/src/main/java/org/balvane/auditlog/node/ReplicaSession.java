@@ -146,6 +146,7 @@ final class ReplicaSession implements AutoCloseable {
                                 dispatcher.getMesh(),
                                 CUSTODY_CHANNEL,
                                 context.threads().getEventLoop()),
+                        context.endpoint()::getConfigurations,
                         record -> context.threads()
                                 .getEventLoop()
                                 .execute(() -> host.runGuarded(() -> replica.submitRecord(record))),

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.storage;
 
 import java.util.List;
+import org.balvane.auditlog.format.LogSpan;
 
 /** The old part of the log that is erasure-coded over the members. Its segments may be absent. Thread-safe. */
 public interface CodedHistory {
@@ -39,6 +40,16 @@ public interface CodedHistory {
     /** Returns a height below which no range is held. It is above 1 after an expiry by the quorum or by many members. Does not block. */
     default long getFirstHeight() {
         return getExpiredHeight() + 1;
+    }
+
+    /** Lists the ranges that a disaster recovery could not rebuild, which are gaps unless a segment has them. Does not block. */
+    default List<LogSpan> listLostSpans() {
+        return List.of();
+    }
+
+    /** Returns the lowest height from {@code height} on that is neither before the first range nor lost. Does not block. */
+    default long findCeilingHeight(long height) {
+        return LogSpan.skipHeights(listLostSpans(), Math.max(height, getFirstHeight()));
     }
 
     /** Returns the height up to which custody certificates are known. Does not block. */

@@ -312,7 +312,9 @@ public final class HistoryMaintenance {
             List<SegmentRange> ranges = new ArrayList<>();
             boolean startsBeforeRanges = coded.getExpiredHeight() == 0
                     && Math.max(firstHeight, catalog.getExpiredHeight() + 1) < coded.getFirstHeight();
-            long coveredHeight = Math.max(catalog.getExpiredHeight(), startsBeforeRanges ? 0 : coded.getHeldHeight());
+            long coveredHeight = Math.max(
+                    catalog.getExpiredHeight(),
+                    startsBeforeRanges || isLost(firstHeight, lastHeight) ? 0 : coded.getHeldHeight());
             for (long height = Math.max(firstHeight, coveredHeight + 1); height <= lastHeight; ) {
                 SegmentRange range = catalog.findSealedCeiling(height);
                 if (range == null || range.firstHeight() > height || suspects.containsKey(range.firstHeight())) {
@@ -385,7 +387,7 @@ public final class HistoryMaintenance {
         for (SegmentRange range = catalog.findSealedCeiling(keptHeight + 1);
                 range != null && range.lastHeight() <= heldHeight;
                 range = catalog.findSealedCeiling(range.lastHeight() + 1)) {
-            if (range.firstHeight() > keptHeight) {
+            if (range.firstHeight() > keptHeight && !isLost(range.firstHeight(), range.lastHeight())) {
                 catalog.delete(range);
                 noteGap();
             }
@@ -394,6 +396,11 @@ public final class HistoryMaintenance {
         if (newest != null && newest.startFrontier().size() < codedSize) {
             requestSeal.run();
         }
+    }
+
+    /** A copy of such heights may be the only one. */
+    private boolean isLost(long firstHeight, long lastHeight) {
+        return coded.listLostSpans().stream().anyMatch(span -> span.overlapsHeights(firstHeight, lastHeight));
     }
 
     /** Returns the start of {@code gap} up to the checkpoint after its first coded range, or null if this node holds no such range. */

@@ -342,8 +342,9 @@ public final class LogHistory implements SubtreeSource {
     }
 
     private boolean isOnlyCoded(long height, SegmentRange ceilingSegment) {
-        return Math.max(height, coded.get().getFirstHeight()) < ceilingSegment.firstHeight()
-                && height <= coded.get().getHeldHeight();
+        long codedHeight = coded.get().findCeilingHeight(height);
+        return codedHeight < ceilingSegment.firstHeight()
+                && codedHeight <= coded.get().getHeldHeight();
     }
 
     /** Returns a height whose ceiling is the segment that holds {@code leafIndex}, or else the next segment. */

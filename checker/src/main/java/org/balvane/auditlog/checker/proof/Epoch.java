@@ -27,6 +27,7 @@ public final class Epoch {
     private static final int EXTENSION_FLAG = 0x8000;
     private static final int MEMBER_SET_LENGTH = 16;
     private static final int RECOVERY_POINT_PREFIX_LENGTH = 62;
+    private static final int LOST_SPAN_LENGTH = 32;
 
     final int number;
     final boolean hasExtension;
@@ -60,6 +61,7 @@ public final class Epoch {
             for (int pointCount = input.readU32(); pointCount > 0; pointCount--) {
                 input.readSlice(RECOVERY_POINT_PREFIX_LENGTH);
                 input.readSlice(input.readU32() * Hashes.LENGTH);
+                input.readSlice(input.readU32() * LOST_SPAN_LENGTH);
             }
         }
         message = createMessage(0, input.copyFrom(start));

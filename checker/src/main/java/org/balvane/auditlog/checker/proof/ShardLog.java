@@ -110,15 +110,19 @@ public final class ShardLog {
     }
 
     public List<Integer> listVoters(int epoch) {
-return getEpoch(epoch).voters.stream().boxed().toList();
-}
+        return getEpoch(epoch).voters.stream().boxed().toList();
+    }
 
-/** Returns the tree size at the start of {@code epoch}. */
-public long findFirstIndex(int epoch) {
-return headers.stream().takeWhile(header -> header.epoch < epoch).mapToLong(header -> header.treeSize).max().orElse(0);
-}
+    /** Returns the tree size at the start of {@code epoch}. */
+    public long findFirstIndex(int epoch) {
+        return headers.stream()
+                .takeWhile(header -> header.epoch < epoch)
+                .mapToLong(header -> header.treeSize)
+                .max()
+                .orElse(0);
+    }
 
-/** Returns, for each member with valid evidence against it, the height of the first block that holds some. */
+    /** Returns, for each member with valid evidence against it, the height of the first block that holds some. */
     public Map<Integer, Long> getConvictionHeights() {
         return convictionHeights;
     }

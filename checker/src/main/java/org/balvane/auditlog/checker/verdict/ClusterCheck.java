@@ -17,7 +17,7 @@ public final class ClusterCheck {
     private final Findings findings = Findings.createEmpty();
     private final StringBuilder statistics = new StringBuilder();
     private final FaultTimeline timeline;
-private final List<Operation> warmAppends = new ArrayList<>();
+    private final List<Operation> warmAppends = new ArrayList<>();
     private final long clockErrorMillis;
     private final boolean isExternal;
 
@@ -26,7 +26,8 @@ private final List<Operation> warmAppends = new ArrayList<>();
      * @param clockErrorMillis the largest difference between two hosts' clocks
      */
     public ClusterCheck(List<MemberReport> reports, List<Event.Fault> externalFaults, long clockErrorMillis) {
-        List<Integer> members = reports.stream().map(MemberReport::member).sorted().toList();
+        List<Integer> members =
+                reports.stream().map(MemberReport::member).sorted().toList();
         isExternal = members.equals(List.of(MemberReport.EXTERNAL));
         this.clockErrorMillis = clockErrorMillis;
         List<Event.Fault> faults = new ArrayList<>(externalFaults);
@@ -39,26 +40,29 @@ private final List<Operation> warmAppends = new ArrayList<>();
                             .computeIfAbsent(log.shard(), _ -> new ArrayList<>())
                             .add(log));
         }
-        VoterTimeline voters = new VoterTimeline(logsByShard.values(), reports.getFirst().memberCount(), clockErrorMillis);
-int memberCount = Math.max(voters.getSlotCount(), isExternal ? 0 : members.size());
-if (!isExternal && !members.equals(IntStream.range(0, memberCount).boxed().toList())) {
-throw new IllegalArgumentException("the reports are of members " + members + "; expected each of " + memberCount);
-}
-timeline = new FaultTimeline(memberCount, voters, faults, clockErrorMillis);
+        VoterTimeline voters =
+                new VoterTimeline(logsByShard.values(), reports.getFirst().memberCount(), clockErrorMillis);
+        int memberCount = Math.max(voters.getSlotCount(), isExternal ? 0 : members.size());
+        if (!isExternal
+                && !members.equals(IntStream.range(0, memberCount).boxed().toList())) {
+            throw new IllegalArgumentException(
+                    "the reports are of members " + members + "; expected each of " + memberCount);
+        }
+        timeline = new FaultTimeline(memberCount, voters, faults, clockErrorMillis);
         logsByShard.forEach(this::checkShard);
         statistics.append(ConvictionCheck.checkConvictions(reports, timeline, findings));
     }
 
     /** Adds a violation for each append that failed or took over {@code maxMillis}, whatever the faults. */
-public void checkLongestWait(long maxMillis) {
-for (Operation append : warmAppends) {
-if (append.kind() == Operation.Kind.FAILED_APPEND || append.getDurationMillis() > maxMillis) {
-findings.addViolation(Promise.P8, append + " was not saved within " + maxMillis + " ms");
-}
-}
-}
+    public void checkLongestWait(long maxMillis) {
+        for (Operation append : warmAppends) {
+            if (append.kind() == Operation.Kind.FAILED_APPEND || append.getDurationMillis() > maxMillis) {
+                findings.addViolation(Promise.P8, append + " was not saved within " + maxMillis + " ms");
+            }
+        }
+    }
 
-public Findings getFindings() {
+    public Findings getFindings() {
         return findings;
     }
 
@@ -89,8 +93,8 @@ public Findings getFindings() {
         }
         checkMinorities(operations, shardFindings);
         MemberReport.Shard log = logs.getFirst();
-List<Operation> appends = Pauses.selectWarmAppends(operations);
-warmAppends.addAll(appends);
+        List<Operation> appends = Pauses.selectWarmAppends(operations);
+        warmAppends.addAll(appends);
         statistics.append(
                 "shard %d: %d entries, %d terms, epoch %d, convicted %s; longest pause in a healthy quorum %d ms; longest wait %d ms, %d appends failed%n"
                         .formatted(
@@ -99,7 +103,14 @@ warmAppends.addAll(appends);
                                 log.termCount(),
                                 log.epochs().size() - 1,
                                 log.convictedMembers(),
-                                checkProgress(operations, shardFindings), appends.stream().mapToLong(Operation::getDurationMillis).max().orElse(0), appends.stream().filter(append -> append.kind() == Operation.Kind.FAILED_APPEND).count()));
+                                checkProgress(operations, shardFindings),
+                                appends.stream()
+                                        .mapToLong(Operation::getDurationMillis)
+                                        .max()
+                                        .orElse(0),
+                                appends.stream()
+                                        .filter(append -> append.kind() == Operation.Kind.FAILED_APPEND)
+                                        .count()));
         findings.addAll(shardFindings, "shard " + shard + ": ");
     }
 

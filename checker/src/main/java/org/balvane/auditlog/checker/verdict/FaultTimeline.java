@@ -92,24 +92,26 @@ final class FaultTimeline {
         List<BitSet> blockedPeers = findBlockedPeers(faults);
         List<Integer> signers = operation.signers();
         VoterTimeline.Committees committees = voters.findCommittees(operation.getStartMillis(), endMillis);
-if (signers.isEmpty()) {
-return committees.isQuorumOfAny(findReachableMembers(operation.member(), runningMembers, blockedPeers));
-}
-BitSet signerSet = new BitSet();
-signers.forEach(signerSet::set);
-return signers.stream().anyMatch(signer -> {
-BitSet side = findReachableMembers(signer, runningMembers, blockedPeers);
-side.and(signerSet);
-return committees.isQuorumOfAny(side);
-});
+        if (signers.isEmpty()) {
+            return committees.isQuorumOfAny(findReachableMembers(operation.member(), runningMembers, blockedPeers));
+        }
+        BitSet signerSet = new BitSet();
+        signers.forEach(signerSet::set);
+        return signers.stream().anyMatch(signer -> {
+            BitSet side = findReachableMembers(signer, runningMembers, blockedPeers);
+            side.and(signerSet);
+            return committees.isQuorumOfAny(side);
+        });
     }
 
     /** Returns the members that formed a connected quorum throughout the interval, with no fault but the lies of {@code liars}. */
     BitSet findStableQuorum(long startMillis, long endMillis, Set<Integer> liars) {
-        return findHealthyQuorum(voters.findCommittees(startMillis, endMillis), findPossibleFaults(startMillis, endMillis).stream()
-                .filter(fault -> fault.kind() != FaultKind.EQUIVOCATED
-                        && !(fault.kind() == FaultKind.LYING && liars.contains(fault.member())))
-                .toList());
+        return findHealthyQuorum(
+                voters.findCommittees(startMillis, endMillis),
+                findPossibleFaults(startMillis, endMillis).stream()
+                        .filter(fault -> fault.kind() != FaultKind.EQUIVOCATED
+                                && !(fault.kind() == FaultKind.LYING && liars.contains(fault.member())))
+                        .toList());
     }
 
     /** With {@code isExternal}, the clients of members outside the quorum reach it too. */
@@ -124,12 +126,12 @@ return committees.isQuorumOfAny(side);
 
     private List<HealthyPeriod> findQuorumPeriods(boolean isExternal, Set<FaultKind> ignoredKinds) {
         record State(long timeMillis, VoterTimeline.Committees committees, BitSet side, BitSet senders) {
-BitSet findUnhealthyVoters() {
-BitSet members = committees.collectVoters();
-members.andNot(side);
-return members;
-}
-}
+            BitSet findUnhealthyVoters() {
+                BitSet members = committees.collectVoters();
+                members.andNot(side);
+                return members;
+            }
+        }
         SortedSet<Long> boundaries = voters.streamBoundaries().collect(Collectors.toCollection(TreeSet::new));
         for (Span span : spans) {
             boundaries.add(span.begin().startMillis() - clockErrorMillis);
@@ -141,7 +143,7 @@ return members;
                     .filter(fault -> !ignoredKinds.contains(fault.kind()))
                     .toList();
             VoterTimeline.Committees committees = voters.findCommittees(time, time);
-BitSet side = findHealthyQuorum(committees, faults);
+            BitSet side = findHealthyQuorum(committees, faults);
             BitSet senders = findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN));
             if (!isExternal || side.isEmpty()) {
                 senders.and(side);
@@ -157,10 +159,10 @@ BitSet side = findHealthyQuorum(committees, faults);
             for (int next = index + 1; next < states.size() && !senders.isEmpty(); next++) {
                 State later = states.get(next);
                 // A member that joins or leaves counts for the epochs in which it votes.
-unstableMembers.or(later.findUnhealthyVoters());
-BitSet stableSide = (BitSet) later.side().clone();
-stableSide.andNot(unstableMembers);
-boolean hasQuorum = later.committees().isQuorumOfAll(stableSide);
+                unstableMembers.or(later.findUnhealthyVoters());
+                BitSet stableSide = (BitSet) later.side().clone();
+                stableSide.andNot(unstableMembers);
+                boolean hasQuorum = later.committees().isQuorumOfAll(stableSide);
                 for (int member : senders.stream().toArray()) {
                     if (!hasQuorum || !later.senders().get(member)) {
                         senders.clear(member);
@@ -177,12 +179,13 @@ boolean hasQuorum = later.committees().isQuorumOfAll(stableSide);
 
     /** Returns healthy members that are a quorum of all {@code committees}, with no blocked link between any two, or no member. */
     private BitSet findHealthyQuorum(VoterTimeline.Committees committees, List<Event.Fault> faults) {
-BitSet healthyMembers = findMembersWithout(faults, UNHEALTHY_KINDS);
-healthyMembers.and(committees.collectVoters());
+        BitSet healthyMembers = findMembersWithout(faults, UNHEALTHY_KINDS);
+        healthyMembers.and(committees.collectVoters());
         List<BitSet> blockedPeers = findBlockedPeers(faults);
         for (int member : healthyMembers.stream().toArray()) {
             BitSet side = findReachableMembers(member, healthyMembers, blockedPeers);
-            if (committees.isQuorumOfAll(side) && side.stream().noneMatch(peer -> blockedPeers.get(peer).intersects(side))) {
+            if (committees.isQuorumOfAll(side)
+                    && side.stream().noneMatch(peer -> blockedPeers.get(peer).intersects(side))) {
                 return side;
             }
         }

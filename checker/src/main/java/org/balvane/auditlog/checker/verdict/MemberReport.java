@@ -34,17 +34,18 @@ public record MemberReport(
      */
     public record Shard(
             int shard,
-            long treeSize, List<EpochSummary> epochs,
+            long treeSize,
+            List<EpochSummary> epochs,
             long termCount,
             Map<Long, String> headerHashes,
             Set<Integer> convictedMembers,
             Set<Integer> bannedMembers,
             List<Operation> operations) {}
 
-    /** @param firstIndex the tree size at the start of the epoch */
-public record EpochSummary(List<Integer> voters, long firstIndex) {}
+    /** One epoch of a log, which starts at the tree size {@code firstIndex}. */
+    public record EpochSummary(List<Integer> voters, long firstIndex) {}
 
-public static MemberReport readFile(Path file) throws IOException {
+    public static MemberReport readFile(Path file) throws IOException {
         try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
             return JsonMapper.shared().readValue(input, MemberReport.class);
         }

@@ -31,10 +31,10 @@ public record Operation(
     }
 
     long getDurationMillis() {
-return getEndMillis() - getStartMillis();
-}
+        return getEndMillis() - getStartMillis();
+    }
 
-boolean isAppend() {
+    boolean isAppend() {
         return kind == Kind.APPEND || kind == Kind.FAILED_APPEND;
     }
 

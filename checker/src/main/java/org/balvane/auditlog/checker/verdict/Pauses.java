@@ -1,6 +1,5 @@
 package org.balvane.auditlog.checker.verdict;
 
-
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -18,12 +17,17 @@ final class Pauses {
     }
 
     /** Returns the appends after each member's first receipt, which also waits for its processes to start. */
-static List<Operation> selectWarmAppends(List<Operation> operations) {
-Map<Integer, Long> firstReceiptsUs = operations.stream().filter(operation -> operation.kind() == Operation.Kind.APPEND).collect(Collectors.toMap(Operation::member, Operation::endUs, Math::min));
-return operations.stream().filter(operation -> operation.isAppend() && operation.startUs() >= firstReceiptsUs.getOrDefault(operation.member(), 0L)).toList();
-}
+    static List<Operation> selectWarmAppends(List<Operation> operations) {
+        Map<Integer, Long> firstReceiptsUs = operations.stream()
+                .filter(operation -> operation.kind() == Operation.Kind.APPEND)
+                .collect(Collectors.toMap(Operation::member, Operation::endUs, Math::min));
+        return operations.stream()
+                .filter(operation -> operation.isAppend()
+                        && operation.startUs() >= firstReceiptsUs.getOrDefault(operation.member(), 0L))
+                .toList();
+    }
 
-/**
+    /**
      * Returns the longest time, counted up to {@code cutoffMillis}, from a send between {@code startMillis} and {@code
      * endMillis} until that append or a later one was saved.
      *

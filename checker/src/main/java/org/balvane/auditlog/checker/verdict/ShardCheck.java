@@ -1,7 +1,5 @@
 package org.balvane.auditlog.checker.verdict;
 
-import java.util.stream.IntStream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.checker.proof.Hashes;
 import org.balvane.auditlog.checker.proof.Header;
 import org.balvane.auditlog.checker.proof.Leaf;
@@ -316,7 +315,10 @@ final class ShardCheck {
         return new MemberReport.Shard(
                 shard,
                 log.getLeaves().size(),
-                IntStream.rangeClosed(0, log.getEpochNumber()).mapToObj(epoch -> new MemberReport.EpochSummary(log.listVoters(epoch), log.findFirstIndex(epoch))).toList(),
+                IntStream.rangeClosed(0, log.getEpochNumber())
+                        .mapToObj(epoch ->
+                                new MemberReport.EpochSummary(log.listVoters(epoch), log.findFirstIndex(epoch)))
+                        .toList(),
                 headers.stream().filter(Header::startsTerm).count(),
                 headerHashes,
                 log.getConvictionHeights().keySet(),

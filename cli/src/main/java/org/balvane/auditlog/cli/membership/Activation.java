@@ -93,7 +93,12 @@ final class Activation {
             throws IOException, VerificationException, InterruptedException, TimeoutException {
         waitUntilSafe(client, timeout);
         isSubmitted = true;
-        for (int shard : listShards(client)) {
+        for (ShardStatus status : fetchStatuses(client, listShards(client))) {
+            int shard = status.shard();
+            if (isActive(status)) {
+                printLine.accept("shard " + shard + ": epoch " + epoch + " was active already");
+                continue;
+            }
             client.announceConfiguration(shard, successor);
             printLine.accept("shard " + shard + ": epoch " + epoch + " is logged, and activates once members "
                     + voterChange.getJoining() + " have caught up");

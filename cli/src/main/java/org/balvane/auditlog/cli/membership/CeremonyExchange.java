@@ -1,6 +1,7 @@
 package org.balvane.auditlog.cli.membership;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
@@ -61,6 +63,7 @@ final class CeremonyExchange {
 
     /** Writes each voter's file of {@code step} about the next epoch, from the first of its nodes that has one. Returns the files' hashes by name. */
     Map<String, Hash> collectFiles(Step step, Path directory) throws IOException {
+        deleteEndedFiles(directory);
         Map<String, Hash> hashesByName = new TreeMap<>();
         MemberSet missing = chain.getNewest().getVoters();
         for (int shard = 0; shard < client.getShardCount(); shard++) {
@@ -86,6 +89,21 @@ final class CeremonyExchange {
             }
         }
         return hashesByName;
+    }
+
+    /** The next step would otherwise take the files of an earlier ceremony, whose result is in configurations.json. */
+    private void deleteEndedFiles(Path directory) throws IOException {
+        for (Member member : chain.getNewest().members()) {
+            Path file = directory.resolve(member.name() + ".json");
+            try {
+                if (Files.exists(file)
+                        && ProposalFile.read(file).configuration().epoch() <= chain.getEpoch()) {
+                    Files.delete(file);
+                }
+            } catch (FormatException _) {
+                // It is no ceremony's file.
+            }
+        }
     }
 
     /** Returns null unless {@code content} is about a successor of the newest configuration. The next step verifies its signatures. */

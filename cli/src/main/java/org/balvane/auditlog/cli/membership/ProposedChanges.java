@@ -192,10 +192,12 @@ final class ProposedChanges {
         for (Path file : reportFiles) {
             SurvivorReport report = SurvivorReport.read(file, chain);
             reportsByShard
-                    .computeIfAbsent(report.getShard(), _ -> new ArrayList<>())
+                    .computeIfAbsent(report.shard(), _ -> new ArrayList<>())
                     .add(report);
         }
-        return reportsByShard.values().stream().map(SurvivorReport::selectPoint).toList();
+        return reportsByShard.values().stream()
+                .map(reports -> SurvivorReport.selectPoint(reports, chain))
+                .toList();
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

@@ -1,23 +1,26 @@
 package org.balvane.auditlog.cli.membership;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.balvane.auditlog.custody.CatalogRebuilder;
+import org.balvane.auditlog.custody.FragmentInventory;
+import org.balvane.auditlog.custody.FragmentStore;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.format.json.GenesisFile;
-import org.balvane.auditlog.ledger.LedgerRule;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.node.SigningKeys;
 import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.LogStore;
-import org.balvane.auditlog.storage.RecoveredState;
 import org.balvane.auditlog.storage.RestartFiles;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
@@ -66,20 +69,32 @@ public final class RecoveryCommand {
         printLine("imported " + segments.size() + " segments into " + node.getDataDirectory());
     }
 
-    @Command(name = "report", description = "Writes the highest checkpoint and lock that the data directory proves.")
+    @Command(
+            name = "report",
+            description = "Writes the end of the log that the data directory proves, and lists the fragments.")
     void writeReport(
             @Mixin NodeOption node, @Option(names = "--output", required = true, paramLabel = "FILE") Path output)
             throws IOException, VerificationException {
-        SurvivorReport report = readReport(node, GenesisFile.read(node.getGenesisFile()));
-        if (report == null) {
+        ConfigurationChain chain = GenesisFile.read(node.getGenesisFile());
+        int shard = node.readSettings().shard();
+        SurvivingLog log = readOwnLog(node, chain);
+        if (log != null) {
+            log.verify(chain, shard);
+        }
+        FragmentInventory fragments = readFragments(node, chain);
+        if (log == null && fragments.holdings().isEmpty()) {
             printLine(node.getDataDirectory() + " proves nothing, so no report was written");
             return;
         }
         ProposalFile.prepareOutput(output);
-        report.write(output);
-        printLine("shard " + report.getShard() + ": height " + report.getTip().height() + " of term "
-                + report.getTip().term() + ", with " + report.getTipHeader().treeSize() + " entries, of which "
-                + report.checkpoint().header().treeSize() + " are certified");
+        new SurvivorReport(shard, log, fragments).write(output);
+        printLine("shard " + shard + ": "
+                + (log == null
+                        ? "only fragments"
+                        : "height " + log.getTip().height() + " of term "
+                                + log.getTip().term() + ", with "
+                                + log.getTipHeader().treeSize() + " entries, of which "
+                                + log.snapshot().header().treeSize() + " are certified"));
     }
 
     @Command(
@@ -88,6 +103,13 @@ public final class RecoveryCommand {
                     "Lets the node vote again from the signed recovery point. Run it once, before the node starts.")
     void orderRestart(
             @Mixin NodeOption node,
+            @Option(
+                            names = "--reports",
+                            paramLabel = "DIRECTORY",
+                            description =
+                                    "Holds the reports of the proposal. A node that lost its disk starts from them.")
+                    @Nullable
+                    Path reportDirectory,
             @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of 'configuration sign'.")
                     List<Path> files)
             throws IOException, VerificationException {
@@ -102,15 +124,21 @@ public final class RecoveryCommand {
                     + ", or is not the newest; start the node as after a lost disk");
         }
         checkSigningKeys(node, List.of(chain.getConfiguration(epoch - 1), order.configuration()));
-        SurvivorReport own = readReport(node, chain);
-        if (own != null && own.getTip().epoch() >= epoch) {
-            throw new FormatException("shard " + settings.shard() + " has already restarted in epoch " + epoch);
-        }
-        if (own != null
-                && own.getTip().isAfter(point.block())
-                && !point.treeRoots().contains(own.getTipHeader().summary().treeRoot())) {
-            printWarning(
-                    "this copy reaches beyond the recovery point. The shard may keep its entries, whose receipts 'prove inclusion' must then renew");
+        SurvivingLog own = readOwnLog(node, chain);
+        SurvivingLog start = own == null ? readPointLog(reportDirectory, chain, point) : own;
+        checkOwnLog(start, point, epoch);
+        try (LogStore store = openStore(node, chain)) {
+            if (own == null) {
+                start.installIn(store);
+            } else {
+                RangeSeries coded = LedgerState.restore(chain, settings.shard(), own.snapshot())
+                        .getRanges()
+                        .coded();
+                if (!CatalogRebuilder.completeCatalog(node.getDataDirectory(), store.getHistory(), coded)) {
+                    printWarning(
+                            "this copy lacks custody certificates; coding resumes only if another survivor has them");
+                }
+            }
         }
         GenesisFile.writeSuccessors(node.getGenesisFile(), chain);
         new RestartFiles(node.getDataDirectory()).writeOrder(order);
@@ -133,8 +161,64 @@ public final class RecoveryCommand {
         }
     }
 
-    private @Nullable SurvivorReport readReport(NodeOption node, ConfigurationChain chain)
+    private void checkOwnLog(SurvivingLog own, RecoveryPoint point, int epoch) {
+        if (own.getTip().epoch() >= epoch) {
+            throw new FormatException("shard " + point.shard() + " has already restarted in epoch " + epoch);
+        }
+        if (own.getTip().isAfter(point.block())
+                && !point.treeRoots().contains(own.getTipHeader().summary().treeRoot())) {
+            printWarning(
+                    "this copy reaches beyond the recovery point. The shard may keep its entries, whose receipts 'prove inclusion' must then renew");
+        }
+    }
+
+    private SurvivingLog readPointLog(@Nullable Path reportDirectory, ConfigurationChain chain, RecoveryPoint point)
+            throws IOException {
+        try (Stream<Path> files = reportDirectory == null ? Stream.empty() : Files.list(reportDirectory)) {
+            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+                try {
+                    SurvivorReport report = SurvivorReport.read(file, chain);
+                    if (report.shard() == point.shard()
+                            && report.log() != null
+                            && report.log().getTip().equals(point.block())) {
+                        return report.log();
+                    }
+                } catch (FormatException e) {
+                    printWarning("ignored a file: " + e.getMessage());
+                }
+            }
+        }
+        throw new FormatException("this node has no log, so it needs --reports with a report of shard " + point.shard()
+                + " that reaches height " + point.block().height() + " of term "
+                + point.block().term());
+    }
+
+    private static FragmentInventory readFragments(NodeOption node, ConfigurationChain chain) throws IOException {
+        NodeSettings settings = node.readSettings();
+
+        try (FragmentStore store = settings.resolveStores(node.settingsFile)
+                .createFragmentStore(chain.getOrigin(settings.shard()), settings.member())) {
+            return FragmentInventory.read(node.getDataDirectory(), store);
+        }
+    }
+
+    /** Creates no log, so that an archive can still be imported. */
+    private @Nullable SurvivingLog readOwnLog(NodeOption node, ConfigurationChain chain)
             throws IOException, VerificationException {
+        Path directory = node.getDataDirectory();
+        if (Files.notExists(directory)
+                || (!SegmentFiles.isDataDirectory(directory)
+                        && SegmentFiles.list(directory).isEmpty())) {
+            return null;
+        }
+        try (LogStore store = openStore(node, chain)) {
+            return SurvivingLog.fromDisk(
+                    store.takeRecoveredState(), chain, node.readSettings().shard());
+        }
+    }
+
+    /** Closing the store syncs it. */
+    private LogStore openStore(NodeOption node, ConfigurationChain chain) throws IOException {
         NodeSettings settings = node.readSettings();
         new CopyMarker(node.getDataDirectory()).checkOriginal();
         StoreListener listener = new StoreListener() {
@@ -148,34 +232,12 @@ public final class RecoveryCommand {
                 printWarning(description);
             }
         };
-        try (LogStore store = LogStore.open(
+        return LogStore.open(
                 node.getDataDirectory(),
                 chain.getOrigin(settings.shard()),
                 settings.member(),
                 settings.segmentBytes(),
-                listener)) {
-            RecoveredState state = store.takeRecoveredState();
-            SurvivorReport report = SurvivorReport.fromDisk(state);
-            if (report != null) {
-                checkLedgerVersion(state, chain, settings.shard());
-            }
-            return report;
-        }
-    }
-
-    private static void checkLedgerVersion(RecoveredState state, ConfigurationChain chain, int shard)
-            throws VerificationException {
-        LedgerState start = state.snapshot() == null
-                ? LedgerState.createGenesis(chain, shard)
-                : LedgerState.restore(chain, shard, state.snapshot());
-        int version = state.blocks().stream()
-                .flatMap(block -> block.payload().records().stream())
-                .mapToInt(record -> record instanceof LedgerUpgrade upgrade ? upgrade.version() : 0)
-                .reduce(start.getVersion(), Math::max);
-        if (!LedgerRule.CONFIGURATION_EXTENSION.isActiveIn(version)) {
-            throw new FormatException(
-                    "this copy of shard " + shard + " is at ledger version " + version + "; a restart needs version 4");
-        }
+                listener);
     }
 
     private void printWarning(String message) {

@@ -2,6 +2,7 @@ package org.balvane.auditlog.consensus.recovery;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -35,8 +36,8 @@ public final class ShardRestart {
     private final Recovery recovery;
     private final Consumer<ControlRecord> publisher;
 
-    /** Each member's newest vote for a root. An archive has no prepare certificate, which an election needs, so the nodes sign one anew. */
-    private final Map<Integer, Prepare> rootVotes = new HashMap<>();
+    /** Each member's newest vote for the point or a later root. An election needs a prepare certificate, which an archive lacks and a survivor can withhold. */
+    private final Map<Integer, Prepare> baseVotes = new HashMap<>();
 
     private @Nullable SignedConfiguration order;
     private long sentMillis = Context.NEVER;
@@ -69,7 +70,7 @@ public final class ShardRestart {
 
     public void onPrepare(int sender, Prepare vote) {
         if (isActive()) {
-            rootVotes.put(sender, vote);
+            baseVotes.put(sender, vote);
         }
     }
 
@@ -80,7 +81,7 @@ public final class ShardRestart {
             return;
         }
         if (!hasReached(point.block())) {
-            certifyRoot(point.block());
+            certifyBase(point.block());
         } else if (recovery.hasHeardQuorum()) {
             // Once the shard has left this epoch, no quorum answers from it, so an old order has no effect.
             terms.enterWithoutProof(point.block().term() + TERM_GAP);
@@ -101,28 +102,30 @@ public final class ShardRestart {
                 : !point.isAfter(lock.block()) && !root.isAfter(lock.block());
     }
 
-    private void certifyRoot(BlockId point) {
-        BlockId root = tree.getRoot().getId();
+    /** The admin keys have signed that {@code point} was locked or committed, so a new certificate for it conflicts with nothing. */
+    private void certifyBase(BlockId point) {
+        BlockId base = BinaryOperator.maxBy(BlockId.ORDER).apply(tree.getRoot().getId(), point);
         Signer signer = context.findSigner(context.getCommittee().configuration());
         if (signer == null
-                || point.isAfter(root)
+                || base.epoch() != context.getEpoch()
+                || !tree.tryObtainLock(base, context.getOtherVoters(), votes.getTerm())
                 || context.getTimeMillis() - sentMillis < timeouts.getRetransmissionMillis()) {
             return;
         }
         sentMillis = context.getTimeMillis();
-        Prepare own = new Prepare(root, signer.sign(root.getPrepareMessage(context.getOrigin())));
+        Prepare own = new Prepare(base, signer.sign(base.getPrepareMessage(context.getOrigin())));
         context.broadcast(own);
-        rootVotes.put(context.self, own);
+        baseVotes.put(context.self, own);
         Map<Integer, Signature> signatures = new HashMap<>();
-        rootVotes.forEach((member, vote) -> {
-            if (vote.block().equals(root)
+        baseVotes.forEach((member, vote) -> {
+            if (vote.block().equals(base)
                     && context.getCommittee()
-                            .isSignedBy(member, root.getPrepareMessage(context.getOrigin()), vote.signature())) {
+                            .isSignedBy(member, base.getPrepareMessage(context.getOrigin()), vote.signature())) {
                 signatures.put(member, vote.signature());
             }
         });
         if (signatures.size() >= context.getQuorum()) {
-            votes.raiseLock(new PrepareCertificate(root, MemberSignatures.of(signatures)));
+            votes.raiseLock(new PrepareCertificate(base, MemberSignatures.of(signatures)));
         }
     }
 }

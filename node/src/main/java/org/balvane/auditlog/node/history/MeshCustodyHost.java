@@ -2,8 +2,10 @@ package org.balvane.auditlog.node.history;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.balvane.auditlog.custody.CustodyHost;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
@@ -11,7 +13,11 @@ import org.balvane.auditlog.format.Signer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a custody service to its node. */
-public record MeshCustodyHost(HistoryNetwork network, Consumer<ControlRecord> recordSink, List<Signer> signers)
+public record MeshCustodyHost(
+        HistoryNetwork network,
+        Supplier<ConfigurationChain> configurations,
+        Consumer<ControlRecord> recordSink,
+        List<Signer> signers)
         implements CustodyHost {
     @Override
     public MemberSet getConnectedPeers() throws InterruptedException {
@@ -21,6 +27,11 @@ public record MeshCustodyHost(HistoryNetwork network, Consumer<ControlRecord> re
     @Override
     public void send(MemberSet recipients, Bytes message) {
         recipients.forEach(member -> network.send(member, message));
+    }
+
+    @Override
+    public ConfigurationChain getConfigurations() {
+        return configurations.get();
     }
 
     @Override

@@ -65,6 +65,17 @@ class DisasterRecoveryIT {
     }
 
     @Test
+    void shardRestartsFromTheReportOfAMemberThatThenStaysAway() throws Exception {
+        appendEntries("before");
+        runbook.loseDisks(0, 1, 2);
+        runbook.orderRestart(3);
+
+        runbook.startNodes(cluster.selectNodes(node -> node.member() != 3));
+
+        assertThat(Files.readAllLines(appendEntries("after")).getFirst()).contains("\"index\":100");
+    }
+
+    @Test
     void shardRestartsFromAnArchiveAndLaterReceiptsProveTheLoss() throws Exception {
         Path archived = appendEntries("archived");
         Path archive = directory.resolve("archive");
@@ -77,6 +88,9 @@ class DisasterRecoveryIT {
                 getMember(0).getDataDirectory(0));
         Path lost = appendEntries("lost");
         runbook.loseDisks(0, 1, 2, 3);
+        assertThat(runbook.runOnNode(2, "report", "--output", directory.resolve("none.json"))
+                        .output())
+                .contains("proves nothing");
         runbook.runOnNode(2, "import", archive).expectExitCode(0);
 
         runbook.restartShard(2);

@@ -129,6 +129,7 @@ class MemberChangeIT {
             newcomer.start(runSuccessfully("member", "join", "--directory", home, "--genesis", genesis));
             submit.addAll(List.of("--wait", "--timeout=120"));
             assertThat(runSuccessfully(submit.toArray())).contains("epoch 1 is active");
+            assertThat(runSuccessfully(submit.toArray())).contains("epoch 1 was active already");
             runClusterCommand("kill", "--member=3");
 
             assertThat(appendEntry(client)).isZero();
@@ -210,6 +211,7 @@ class MemberChangeIT {
                         .toArray()))
                 .contains("epoch 1 is active");
         assertThat(Auditlog.run(collect).expectExitCode(3).errors()).contains("about epoch 2");
+        assertThat(inbox.resolve("signed")).isEmptyDirectory();
     }
 
     private ClusterDirectory getCluster() {

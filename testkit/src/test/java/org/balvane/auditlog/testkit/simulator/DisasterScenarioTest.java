@@ -3,10 +3,12 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.balvane.auditlog.consensus.message.RecoveryReply;
 import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Hash;
@@ -17,6 +19,7 @@ import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checkers hold the restarted shard to every earlier receipt. See journal/disaster-recovery.md. */
 class DisasterScenarioTest {
@@ -52,6 +55,27 @@ class DisasterScenarioTest {
 
         scenario.waitForReceipt();
         scenario.simulation.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void survivorsThatHideTheLockOfThePointDoNotPreventARestart(long seed) {
+        Settings settings = Scenario.createSettings(7, seed);
+        settings.liars = MemberSet.of(5, 6);
+        Scenario scenario = start(settings);
+        MemberSet.ofAll(7).forEach(scenario.shard::crash);
+        MemberSet.ofAll(5).forEach(scenario.shard::wipeDisk);
+        BlockId highest = Collections.max(List.of(readLock(scenario, 5), readLock(scenario, 6)), BlockId.ORDER);
+        SignedConfiguration order = signRecovery(scenario, highest);
+        scenario.shard
+                .getNetwork()
+                .setFilter(
+                        (sender, _, message) -> !(settings.liars.contains(sender) && message instanceof RecoveryReply));
+
+        restartNodes(scenario, MemberSet.ofAll(7), order);
+
+        scenario.waitForReceipt();
+        assertThat(scenario.shard.getNewestHeader().epoch()).isOne();
     }
 
     @Test
@@ -91,8 +115,13 @@ class DisasterScenarioTest {
         MemberSet all = MemberSet.ofAll(scenario.settings.memberCount);
         all.forEach(scenario.shard::crash);
         lost.forEach(scenario.shard::wipeDisk);
-        BlockId highest = readLock(scenario, findHighestReporter(scenario, lost));
-        return scenario.simulation.getConsortium().signRecovery(new RecoveryPoint(0, highest, 0, List.of(Hash.ZERO)));
+        return signRecovery(scenario, readLock(scenario, findHighestReporter(scenario, lost)));
+    }
+
+    private static SignedConfiguration signRecovery(Scenario scenario, BlockId highest) {
+        return scenario.simulation
+                .getConsortium()
+                .signRecovery(new RecoveryPoint(0, highest, 0, List.of(Hash.ZERO), List.of()));
     }
 
     /** Returns the honest survivor with the highest lock, which may be the only one that has its block. */

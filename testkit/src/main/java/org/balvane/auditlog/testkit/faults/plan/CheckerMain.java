@@ -38,16 +38,22 @@ public final class CheckerMain {
         @Option(names = "--rate", defaultValue = "200", description = "Entries a second, of all members together.")
         int rate;
 
-        @Option(names = "--clients", defaultValue = "100", description = "Members, from member 0 on, that have clients.")
-int clientCount;
+        @Option(
+                names = "--clients",
+                defaultValue = "100",
+                description = "Members, from member 0 on, that have clients.")
+        int clientCount;
 
-@Option(names = "--changing-members", description = "The random plan adds the last hosts' members, and removes as many.")
-boolean changesMembers;
+        @Option(
+                names = "--changing-members",
+                description = "The random plan adds the last hosts' members, and removes as many.")
+        boolean changesMembers;
 
-@Option(names = "--coded", description = "The random plan codes the history.")
-boolean codesHistory;
+        @Option(names = "--coded", description = "The random plan codes the history.")
+        boolean codesHistory;
 
-@Option(names = "--front-ends",
+        @Option(
+                names = "--front-ends",
                 defaultValue = "1",
                 description = "Members that also use the gateway and auditlog append.")
         int frontEndCount;
@@ -72,22 +78,28 @@ boolean codesHistory;
         void prepareRun(Path clusterDirectory, List<String> hosts) throws IOException, InterruptedException {
             List<Step> plan = planFile != null
                     ? Step.readPlan(planFile)
-                    : new PlanGenerator(hosts.size(), changesMembers, seed).generatePlan(faultSeconds, oldRoot != null, codesHistory);
+                    : new PlanGenerator(hosts.size(), changesMembers, seed)
+                            .generatePlan(faultSeconds, oldRoot != null, codesHistory);
             RunDirectory.Settings settings = new RunDirectory.Settings(
                     hosts,
                     shardCount,
-                    rate, Math.min(clientCount, hosts.size()), frontEndCount,
+                    rate,
+                    Math.min(clientCount, hosts.size()),
+                    frontEndCount,
                     oldRoot == null ? null : oldRoot.toRealPath().toString());
             new RunDirectory(clusterDirectory).prepareRun(settings, plan, nodeSettings);
         }
     }
 
     static final class WaitOption {
-@Option(names = "--max-wait-ms", defaultValue = "0", description = "Unless 0, P8 also needs every append saved within this time, whatever the faults.")
-long maxWaitMillis;
-}
+        @Option(
+                names = "--max-wait-ms",
+                defaultValue = "0",
+                description = "Unless 0, P8 also needs every append saved within this time, whatever the faults.")
+        long maxWaitMillis;
+    }
 
-public static void main(String[] arguments) {
+    public static void main(String[] arguments) {
         System.exit(new CommandLine(new CheckerMain())
                 .setExitCodeExceptionMapper(_ -> ERROR_EXIT_CODE)
                 .execute(arguments));
@@ -103,13 +115,18 @@ public static void main(String[] arguments) {
                             defaultValue = "wan",
                             paramLabel = "wan|lan",
                             description = "The links between members.")
-                    String profile, @Mixin WaitOption wait) throws IOException, InterruptedException { Path directory = options.directory.toAbsolutePath();
+                    String profile,
+            @Mixin WaitOption wait)
+            throws IOException, InterruptedException {
+        Path directory = options.directory.toAbsolutePath();
         options.prepareRun(directory.resolve("cluster"), LocalRun.getHosts(memberCount));
-        return LocalRun.runInNetwork(memberCount, profile, "run-namespaces", "--max-wait-ms", wait.maxWaitMillis, directory);
+        return LocalRun.runInNetwork(
+                memberCount, profile, "run-namespaces", "--max-wait-ms", wait.maxWaitMillis, directory);
     }
 
     @Command(name = "run-namespaces", hidden = true)
-    int runNamespaces(@Parameters Path directory, @Mixin WaitOption wait) throws IOException, InterruptedException, ExecutionException {
+    int runNamespaces(@Parameters Path directory, @Mixin WaitOption wait)
+            throws IOException, InterruptedException, ExecutionException {
         return printVerdict(new ClusterCheck(LocalRun.runMembers(directory), List.of(), 0), wait);
     }
 
@@ -162,20 +179,34 @@ public static void main(String[] arguments) {
         Thread.sleep(Math.max(0, runner.getEndMillis() + 1000 * lingerSeconds - System.currentTimeMillis()));
         runner.stopMember();
         if (!host.run().readEpochs().getLeavers().contains(host.member())) {
-host.checkMember();
-}
-}
+            host.checkMember();
+        }
+    }
 
-@Command(name = "leaver", description = "Write the report of a member that has left. Run it on a remaining member's host, after that has ended.")
-void checkLeaver(
-@Option(names = "--directory", required = true, paramLabel = "D", description = "This host's copy of the run.") Path directory,
-@Option(names = "--host", required = true, paramLabel = "HOST", description = "This host.") String hostName,
-@Option(names = "--output", required = true, paramLabel = "D", description = "This host's output.") Path outputDirectory,
-@Parameters(index = "0", paramLabel = "MEMBER", description = "The leaver's number.") int member,
-@Parameters(index = "1", paramLabel = "RECORD", description = "A copy of its output, which receives the report.") Path record) throws IOException {
-MemberHost host = findHost(directory, hostName, outputDirectory);
-new MemberHost(member, host.run(), record, false).checkAgainst(host);
-}
+    @Command(
+            name = "leaver",
+            description =
+                    "Write the report of a member that has left. Run it on a remaining member's host, after that has ended.")
+    void checkLeaver(
+            @Option(
+                            names = "--directory",
+                            required = true,
+                            paramLabel = "D",
+                            description = "This host's copy of the run.")
+                    Path directory,
+            @Option(names = "--host", required = true, paramLabel = "HOST", description = "This host.") String hostName,
+            @Option(names = "--output", required = true, paramLabel = "D", description = "This host's output.")
+                    Path outputDirectory,
+            @Parameters(index = "0", paramLabel = "MEMBER", description = "The leaver's number.") int member,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "RECORD",
+                            description = "A copy of its output, which receives the report.")
+                    Path record)
+            throws IOException {
+        MemberHost host = findHost(directory, hostName, outputDirectory);
+        new MemberHost(member, host.run(), record, false).checkAgainst(host);
+    }
 
     @Command(name = "verdict", description = "Check the reports of all members together.")
     int checkReports(
@@ -190,7 +221,9 @@ new MemberHost(member, host.run(), record, false).checkAgainst(host);
                             defaultValue = "100",
                             paramLabel = "N",
                             description = "Largest difference between clocks.")
-                    long clockErrorMillis, @Mixin WaitOption wait, @Parameters(paramLabel = "REPORT", arity = "1..*", description = "Each member's report.json.gz.")
+                    long clockErrorMillis,
+            @Mixin WaitOption wait,
+            @Parameters(paramLabel = "REPORT", arity = "1..*", description = "Each member's report.json.gz.")
                     List<Path> reportFiles)
             throws IOException {
         List<MemberReport> reports = new ArrayList<>();
@@ -198,23 +231,25 @@ new MemberHost(member, host.run(), record, false).checkAgainst(host);
             reports.add(MemberReport.readFile(file));
         }
         List<Event> events = faultsFile == null ? List.of() : HistoryFile.readFile(faultsFile, _ -> true);
-        return printVerdict(new ClusterCheck(
-                reports, events.stream().map(Event.Fault.class::cast).toList(), clockErrorMillis), wait);
+        return printVerdict(
+                new ClusterCheck(
+                        reports, events.stream().map(Event.Fault.class::cast).toList(), clockErrorMillis),
+                wait);
     }
 
     private static MemberHost findHost(Path directory, String hostName, Path outputDirectory) {
-RunDirectory run = new RunDirectory(directory.toAbsolutePath());
-List<String> hosts = run.readSettings().hosts();
-if (!hosts.contains(hostName)) {
-throw new IllegalArgumentException("--host is " + hostName + "; expected one of " + hosts);
-}
-return new MemberHost(hosts.indexOf(hostName), run, outputDirectory.toAbsolutePath(), false);
-}
+        RunDirectory run = new RunDirectory(directory.toAbsolutePath());
+        List<String> hosts = run.readSettings().hosts();
+        if (!hosts.contains(hostName)) {
+            throw new IllegalArgumentException("--host is " + hostName + "; expected one of " + hosts);
+        }
+        return new MemberHost(hosts.indexOf(hostName), run, outputDirectory.toAbsolutePath(), false);
+    }
 
-private static int printVerdict(ClusterCheck check, WaitOption wait) {
-if (wait.maxWaitMillis > 0) {
-check.checkLongestWait(wait.maxWaitMillis);
-}
+    private static int printVerdict(ClusterCheck check, WaitOption wait) {
+        if (wait.maxWaitMillis > 0) {
+            check.checkLongestWait(wait.maxWaitMillis);
+        }
         System.out.print(check.formatResult());
         return check.getFindings().getViolatedPromises().isEmpty() ? 0 : VIOLATION_EXIT_CODE;
     }

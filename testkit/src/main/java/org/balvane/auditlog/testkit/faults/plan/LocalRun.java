@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
-import org.balvane.auditlog.format.MemberSet;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.checker.verdict.MemberReport;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 import org.balvane.auditlog.testkit.faults.system.Programs;
 
@@ -72,8 +71,9 @@ public final class LocalRun {
             return runner;
         });
         MemberSet leavers = template.readEpochs().getLeavers();
-MemberHost remaining = hosts.get(MemberSet.ofAll(hosts.size()).subtract(leavers).toArray()[0]);
-return applyConcurrently(hosts, host -> host.checkAgainst(leavers.contains(host.member()) ? remaining : host));
+        MemberHost remaining =
+                hosts.get(MemberSet.ofAll(hosts.size()).subtract(leavers).toArray()[0]);
+        return applyConcurrently(hosts, host -> host.checkAgainst(leavers.contains(host.member()) ? remaining : host));
     }
 
     private interface Task<T, R> {

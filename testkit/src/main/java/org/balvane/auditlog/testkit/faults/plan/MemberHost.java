@@ -36,12 +36,16 @@ public record MemberHost(int member, RunDirectory run, Path outputDirectory, boo
 
     /** Runs the first stage of the check. The member's nodes must have stopped. */
     public MemberReport checkMember() throws IOException {
-return checkAgainst(this);
-}
+        return checkAgainst(this);
+    }
 
-/** Like {@link #checkMember}, with the logs of {@code logHost}. A member that has left lacks the end of the log. */
-MemberReport checkAgainst(MemberHost logHost) throws IOException {
-MemberReport report = MemberCheck.checkMember(Epoch.readGenesis(run.getGenesisFile()), member, HistoryFile.readDirectory(getHistoryDirectory()), logHost.findLogDirectories());
+    /** Like {@link #checkMember}, with the logs of {@code logHost}. A member that has left lacks the end of the log. */
+    MemberReport checkAgainst(MemberHost logHost) throws IOException {
+        MemberReport report = MemberCheck.checkMember(
+                Epoch.readGenesis(run.getGenesisFile()),
+                member,
+                HistoryFile.readDirectory(getHistoryDirectory()),
+                logHost.findLogDirectories());
         report.writeFile(outputDirectory.resolve("report.json.gz"));
         return report;
     }

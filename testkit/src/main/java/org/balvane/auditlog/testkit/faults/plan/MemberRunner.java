@@ -28,7 +28,7 @@ public final class MemberRunner {
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long WAIT_TIMEOUT_MILLIS = 120_000;
     private static final Duration IDLE_TIME = Duration.ofSeconds(3);
-private static final int DISK_IMAGE_MIB = 4096;
+    private static final int DISK_IMAGE_MIB = 4096;
 
     private final MemberHost host;
     private final RunDirectory.Settings settings;
@@ -39,16 +39,16 @@ private static final int DISK_IMAGE_MIB = 4096;
     private final Firewall firewall;
     private final WorkloadProcess workload;
     private final Pruner pruner;
-private final PlannedEpochs epochs;
-private final Tenure tenure;
-private final OperatorTasks operator;
+    private final PlannedEpochs epochs;
+    private final Tenure tenure;
+    private final OperatorTasks operator;
     private final MemberSet self;
     private final LocalCluster cluster;
     private final FaultInjector injector;
     private final boolean mayLie;
     private long planDelayMillis;
     private boolean isUpgraded;
-private boolean hasLoadEnded;
+    private boolean hasLoadEnded;
 
     public MemberRunner(MemberHost host, long planStartMillis) throws IOException, InterruptedException {
         this.host = host;
@@ -63,53 +63,56 @@ private boolean hasLoadEnded;
         firewall = new Firewall(host, settings.hosts(), faults);
         workload = new WorkloadProcess(host, planStartMillis, faults);
         pruner = new Pruner(host);
-epochs = PlannedEpochs.of(host.run(), plan);
-tenure = new Tenure(host.member(), epochs);
-operator = new OperatorTasks(host, epochs);
+        epochs = PlannedEpochs.of(host.run(), plan);
+        tenure = new Tenure(host.member(), epochs);
+        operator = new OperatorTasks(host, epochs);
         if (host.isVirtual()) {
             injector.changeImages(self, image -> image.create(DISK_IMAGE_MIB));
         }
         mayLie = plan.stream()
                 .anyMatch(step -> step.namesMember(host.member())
                         && (step.action() == Step.Action.LIE || step.action() == Step.Action.EQUIVOCATE));
-        
+
         isUpgraded = runsOnlyNewRelease();
-}
+    }
 
     /** Returns once the load has ended and the nodes have caught up. After a reboot, it skips the steps that are past. */
     public void runPlan() throws IOException, InterruptedException {
         Thread.sleep(Math.max(0, planStartMillis - System.currentTimeMillis()));
         long bootMillis = System.currentTimeMillis();
         workload.stop();
-// A virtual host never reboots. It starts late on a slow machine, and later steps depend on the first ones.
-List<Step> pastSteps = plan.stream().takeWhile(step -> !host.isVirtual() && getDueMillis(step) < bootMillis && step.action() != Step.Action.END).toList();
-for (Step step : pastSteps) {
-resumeStep(step);
-}
-launchNodes();
-if (tenure.getPhase() == Tenure.Phase.VOTING) {
-startWorkload();
-}
-for (Step step : plan.subList(pastSteps.size(), plan.size())) {
-long dueMillis = getDueMillis(step);
+        // A virtual host never reboots. It starts late on a slow machine, and later steps depend on the first ones.
+        List<Step> pastSteps = plan.stream()
+                .takeWhile(step ->
+                        !host.isVirtual() && getDueMillis(step) < bootMillis && step.action() != Step.Action.END)
+                .toList();
+        for (Step step : pastSteps) {
+            resumeStep(step);
+        }
+        launchNodes();
+        if (tenure.getPhase() == Tenure.Phase.VOTING) {
+            startWorkload();
+        }
+        for (Step step : plan.subList(pastSteps.size(), plan.size())) {
+            long dueMillis = getDueMillis(step);
             while (System.currentTimeMillis() < dueMillis) {
                 pollProcesses();
                 Thread.sleep(Math.clamp(dueMillis - System.currentTimeMillis(), 0, POLL_INTERVAL_MILLIS));
             }
             if (step.startsEpoch()) {
-enterEpoch(step);
+                enterEpoch(step);
 
-} else if (step.members().equals(Step.LEADER) ? isLeader() : step.namesMember(host.member())) {
+            } else if (step.members().equals(Step.LEADER) ? isLeader() : step.namesMember(host.member())) {
                 performStep(step);
             }
         }
         if (!epochs.getLeavers().contains(host.member())) {
-awaitCatchUp();
-if (epochs.codesHistory()) {
-rebuildFullCopies();
-}
-}
-}
+            awaitCatchUp();
+            if (epochs.codesHistory()) {
+                rebuildFullCopies();
+            }
+        }
+    }
 
     public long getEndMillis() {
         return getDueMillis(plan.getLast());
@@ -118,8 +121,8 @@ rebuildFullCopies();
     /** Stops the nodes, which seals their segments. */
     public void stopMember() throws IOException, InterruptedException {
         operator.stop();
-pruner.stop();
-stopNodes();
+        pruner.stop();
+        stopNodes();
         history.close();
         if (host.isVirtual()) {
             injector.changeImages(self, DiskImage::convertToDirectory);
@@ -132,13 +135,13 @@ stopNodes();
 
     /** Tracks a fault that a step before the reboot began, so that its end is recorded and P8 covers the member again. */
     private void resumeStep(Step step) throws IOException, InterruptedException {
-if (step.startsEpoch()) {
-enterEpoch(step);
-} else if (step.namesMember(host.member())) {
-switch (step.action()) {
-case UPGRADE -> isUpgraded = true;
-case ROLL_BACK -> isUpgraded = runsOnlyNewRelease();
-case CONSENT -> operator.giveConsent();
+        if (step.startsEpoch()) {
+            enterEpoch(step);
+        } else if (step.namesMember(host.member())) {
+            switch (step.action()) {
+                case UPGRADE -> isUpgraded = true;
+                case ROLL_BACK -> isUpgraded = runsOnlyNewRelease();
+                case CONSENT -> operator.giveConsent();
                 case LIE ->
                     faults.trackFault(FaultKind.LYING, self, !step.argument().isEmpty());
                 case RESTORE, WIPE -> faults.trackFault(FaultKind.RECOVERING, self, true);
@@ -201,20 +204,21 @@ case CONSENT -> operator.giveConsent();
             }
             case RESTART_CLIENT -> workload.restart();
             case PRUNE -> pruner.start();
-            case ROTATE_KEYS, CHANGE_MEMBERS, CODE_HISTORY -> throw new IllegalArgumentException("'" + step.formatLine() + "' concerns every member");
-case UPGRADE -> selectRelease(true);
-case ROLL_BACK -> selectRelease(runsOnlyNewRelease());
-case CONSENT -> operator.giveConsent();
+            case ROTATE_KEYS, CHANGE_MEMBERS, CODE_HISTORY ->
+                throw new IllegalArgumentException("'" + step.formatLine() + "' concerns every member");
+            case UPGRADE -> selectRelease(true);
+            case ROLL_BACK -> selectRelease(runsOnlyNewRelease());
+            case CONSENT -> operator.giveConsent();
             case AWAIT_ANSWERS -> {
-if (workload.isRunning()) {
-awaitAnswers();
-}
+                if (workload.isRunning()) {
+                    awaitAnswers();
+                }
                 planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
             }
             case END -> {
-hasLoadEnded = true;
-workload.stop();
-}
+                hasLoadEnded = true;
+                workload.stop();
+            }
         }
     }
 
@@ -229,11 +233,11 @@ workload.stop();
     }
 
     /** The old release knows neither the newer lies nor newcomers. */
-private boolean runsOnlyNewRelease() {
-return settings.oldRoot() == null || mayLie || epochs.getNewcomers().contains(host.member());
-}
+    private boolean runsOnlyNewRelease() {
+        return settings.oldRoot() == null || mayLie || epochs.getNewcomers().contains(host.member());
+    }
 
-private void launchNodes() throws IOException {
+    private void launchNodes() throws IOException {
         if (tenure.runsNodes()) {
             injector.launch(self);
         }
@@ -279,17 +283,17 @@ private void launchNodes() throws IOException {
 
     private void pollProcesses() throws IOException, InterruptedException {
         workload.restartIfExited();
-if (!isRunning()) {
-return;
-}
-if (tenure.awaitsActivation() && tenure.observeEpoch(fetchLowestEpoch())) {
-if (tenure.runsNodes()) {
-startWorkload();
-} else {
-injector.stop(self);
-return;
-}
-}
+        if (!isRunning()) {
+            return;
+        }
+        if (tenure.awaitsActivation() && tenure.observeEpoch(fetchLowestEpoch())) {
+            if (tenure.runsNodes()) {
+                startWorkload();
+            } else {
+                injector.stop(self);
+                return;
+            }
+        }
         if (hasExitedNode()) {
             faults.recordDefect("a node exited by itself");
             injector.kill(self);
@@ -345,8 +349,8 @@ return;
         Thread.sleep(Duration.ofSeconds(2));
         while (!matchesAllNodes(metrics -> isReady(metrics)
                 && metrics.getOrDefault("auditlog_epoch", 0.0) == epochs.getLastEpoch()
-&& metrics.getOrDefault("auditlog_missing_fragments", 0.0) == 0
-&& metrics.getOrDefault("auditlog_missing_blocks", 1.0) == 0
+                && metrics.getOrDefault("auditlog_missing_fragments", 0.0) == 0
+                && metrics.getOrDefault("auditlog_missing_blocks", 1.0) == 0
                 && metrics.getOrDefault("auditlog_checkpoint_age_seconds", 1.0) < 1
                 && metrics.getOrDefault("auditlog_certified_height", 0.0)
                         <= metrics.getOrDefault("auditlog_height", 0.0))) {
@@ -360,31 +364,37 @@ return;
     }
 
     /** The checker reads segments, so each node rebuilds all coded ranges from its peers' fragments. */
-private void rebuildFullCopies() throws IOException, InterruptedException {
-if (!matchesAllNodes(metrics -> metrics.getOrDefault("auditlog_coded_size", 0.0) > 0)) {
-faults.recordDefect("no entry was coded");
-}
-// A member that has awaited answers ends its load later, and must not see this restart as a fault.
-for (double size = -1; size != fetchTreeSize(); Thread.sleep(IDLE_TIME)) {
-size = fetchTreeSize();
-}
-stopNodes();
-for (NodeId node : injector.getNodes(self)) {
-cluster.getDirectory().getMember(node.member()).updateNodeSettings(node.shard(), List.of("keep_full_copies = true"));
-}
-launchNodes();
-awaitCatchUp();
-}
+    private void rebuildFullCopies() throws IOException, InterruptedException {
+        if (!matchesAllNodes(metrics -> metrics.getOrDefault("auditlog_coded_size", 0.0) > 0)) {
+            faults.recordDefect("no entry was coded");
+        }
+        // A member that has awaited answers ends its load later, and must not see this restart as a fault.
+        for (double size = -1; size != fetchTreeSize(); Thread.sleep(IDLE_TIME)) {
+            size = fetchTreeSize();
+        }
+        stopNodes();
+        for (NodeId node : injector.getNodes(self)) {
+            cluster.getDirectory()
+                    .getMember(node.member())
+                    .updateNodeSettings(node.shard(), List.of("keep_full_copies = true"));
+        }
+        launchNodes();
+        awaitCatchUp();
+    }
 
-private double fetchTreeSize() {
-return fetchMetrics(new NodeId(host.member(), 0)).getOrDefault("auditlog_tree_size", 0.0);
-}
+    private double fetchTreeSize() {
+        return fetchMetrics(new NodeId(host.member(), 0)).getOrDefault("auditlog_tree_size", 0.0);
+    }
 
-private int fetchLowestEpoch() {
-return injector.getNodes(self).stream().mapToInt(node -> fetchMetrics(node).getOrDefault("auditlog_epoch", 0.0).intValue()).min().orElseThrow();
-}
+    private int fetchLowestEpoch() {
+        return injector.getNodes(self).stream()
+                .mapToInt(node ->
+                        fetchMetrics(node).getOrDefault("auditlog_epoch", 0.0).intValue())
+                .min()
+                .orElseThrow();
+    }
 
-private static boolean isReady(Map<String, Double> metrics) {
+    private static boolean isReady(Map<String, Double> metrics) {
         return metrics.getOrDefault("auditlog_ready", 0.0) == 1;
     }
 

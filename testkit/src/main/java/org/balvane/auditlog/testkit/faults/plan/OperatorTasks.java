@@ -1,13 +1,12 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
-import java.time.Duration;
 import java.io.IOException;
-import java.util.List;
-import org.balvane.auditlog.testkit.faults.system.Programs;
 import java.io.UncheckedIOException;
-
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.balvane.auditlog.testkit.faults.system.Programs;
 
 /** Runs one member's operator commands in the background and in order. Each is repeated until it succeeds, since faults make it fail. */
 final class OperatorTasks {
@@ -33,7 +32,13 @@ final class OperatorTasks {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            repeatCommand("configuration", "submit", "--wait", "--genesis", host.run().getGenesisFile(), epochs.getSignedFile(epoch));
+            repeatCommand(
+                    "configuration",
+                    "submit",
+                    "--wait",
+                    "--genesis",
+                    host.run().getGenesisFile(),
+                    epochs.getSignedFile(epoch));
         });
     }
 
@@ -61,8 +66,13 @@ final class OperatorTasks {
     }
 
     private int runCommand(Object... arguments) throws IOException, InterruptedException {
-        Process command = Programs.startProgram(host.outputDirectory().resolve("commands.log"), host.getCommandPrefix(), Programs.getAuditlog(),
-                Programs.createCommand(arguments), "--client", host.getMemberDirectory().resolve("operator.toml"));
+        Process command = Programs.startProgram(
+                host.outputDirectory().resolve("commands.log"),
+                host.getCommandPrefix(),
+                Programs.getAuditlog(),
+                Programs.createCommand(arguments),
+                "--client",
+                host.getMemberDirectory().resolve("operator.toml"));
         try {
             return command.waitFor();
         } finally {

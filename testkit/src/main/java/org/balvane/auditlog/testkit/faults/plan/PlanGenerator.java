@@ -19,25 +19,25 @@ import org.balvane.auditlog.testkit.liar.Lie;
 public final class PlanGenerator {
     private static final double WARM_UP_SECONDS = 12;
     private static final double EQUIVOCATION_SECONDS = 16;
-private static final String FULL_COPY_SECONDS = "5";
+    private static final String FULL_COPY_SECONDS = "5";
     /** Longer than the limit of P8, so that a shard that does not resume is noticed. */
     private static final double QUIET_SECONDS = 13;
 
     private final Random random;
     private final int memberCount;
     private final int newcomerCount;
-private final int faultLimit;
+    private final int faultLimit;
     private final List<Integer> allMembers;
     private final List<Integer> faultyMembers;
     private final List<Integer> honestMembers;
     private final List<Step> steps = new ArrayList<>();
 
     /** With {@code changesMembers}, the last members join during the plan, and as many others leave. */
-public PlanGenerator(int memberCount, boolean changesMembers, long seed) {
+    public PlanGenerator(int memberCount, boolean changesMembers, long seed) {
         this.random = new Random(new SplittableRandom(seed).nextLong());
         this.memberCount = memberCount;
         newcomerCount = changesMembers ? 1 + memberCount / 16 : 0;
-faultLimit = (memberCount - newcomerCount - 1) / 3;
+        faultLimit = (memberCount - newcomerCount - 1) / 3;
         allMembers = IntStream.range(0, memberCount).boxed().toList();
         faultyMembers = drawMembers(allMembers, faultLimit);
         honestMembers = allMembers.stream()
@@ -55,52 +55,72 @@ faultLimit = (memberCount - newcomerCount - 1) / 3;
                 addEpisodes(start, end, this::addProcessFault),
                 Math.max(addEpisodes(start, end, this::addPartition), addEpisodes(start, end, this::addLieOrDiskLoss)));
         List<Integer> founders = allMembers.subList(0, memberCount - newcomerCount);
-double rotationTime = random.nextDouble(start, end);
-List<Integer> submitter = drawMembers(honestMembers.stream().filter(founders::contains).toList(), 1);
-addStep(rotationTime, Step.Action.ROTATE_KEYS, submitter, joinWithCommas(drawMembers(founders, 1 + random.nextInt(Math.min(founders.size(), 8)))));
+        double rotationTime = random.nextDouble(start, end);
+        List<Integer> submitter =
+                drawMembers(honestMembers.stream().filter(founders::contains).toList(), 1);
+        addStep(
+                rotationTime,
+                Step.Action.ROTATE_KEYS,
+                submitter,
+                joinWithCommas(drawMembers(founders, 1 + random.nextInt(Math.min(founders.size(), 8)))));
         List<Integer> pruners = drawMembers(honestMembers, faultLimit);
         for (double time = start + 5; time < end; time += random.nextDouble(5, 20)) {
             addStep(time, Step.Action.RESTART_CLIENT, drawMembers(allMembers, 1 + random.nextInt(faultLimit)));
             addStep(time + 2, Step.Action.PRUNE, drawMembers(pruners, 1));
         }
         // Other members and a policy need the new ledger version, and so come after the upgrade.
-double changeStart = upgrades ? start + faultSeconds / 2 : start;
-if (upgrades) {
-addUpgrade(founders, start, changeStart);
-}
-if (codesHistory) {
-addStep(upgrades ? changeStart : 0, Step.Action.CODE_HISTORY, submitter, FULL_COPY_SECONDS);
-}
-if (newcomerCount > 0) {
-addMemberChanges(submitter, changeStart, end);
-}
+        double changeStart = upgrades ? start + faultSeconds / 2 : start;
+        if (upgrades) {
+            addUpgrade(founders, start, changeStart);
+        }
+        if (codesHistory) {
+            addStep(upgrades ? changeStart : 0, Step.Action.CODE_HISTORY, submitter, FULL_COPY_SECONDS);
+        }
+        if (newcomerCount > 0) {
+            addMemberChanges(submitter, changeStart, end);
+        }
         double lastTime = faultEnd + QUIET_SECONDS;
         steps.add(new Step(equivocatesFirst ? lastTime : addEquivocation(lastTime), Step.Action.END, Step.ALL, ""));
         return steps.stream().sorted(Comparator.comparingDouble(Step::seconds)).toList();
     }
 
     /** A third of the members roll back once. */
-private void addUpgrade(List<Integer> founders, double start, double end) {
-for (int member : founders) {
-double[] times = random.doubles(3, start, end - 1).sorted().toArray();
-addStep(times[0], Step.Action.UPGRADE, List.of(member));
-if (random.nextInt(3) == 0) {
-addStep(times[1], Step.Action.ROLL_BACK, List.of(member));
-addStep(times[2], Step.Action.UPGRADE, List.of(member));
-}
-}
-addStep(end, Step.Action.CONSENT, founders);
-}
+    private void addUpgrade(List<Integer> founders, double start, double end) {
+        for (int member : founders) {
+            double[] times = random.doubles(3, start, end - 1).sorted().toArray();
+            addStep(times[0], Step.Action.UPGRADE, List.of(member));
+            if (random.nextInt(3) == 0) {
+                addStep(times[1], Step.Action.ROLL_BACK, List.of(member));
+                addStep(times[2], Step.Action.UPGRADE, List.of(member));
+            }
+        }
+        addStep(end, Step.Action.CONSENT, founders);
+    }
 
-/** The newcomers come first, so that no epoch has fewer members than genesis. */
-private void addMemberChanges(List<Integer> submitter, double start, double end) {
-double[] times = random.doubles(2, start + 1, end).sorted().toArray();
-List<Integer> leavers = drawMembers(allMembers.stream().filter(member -> member < memberCount - newcomerCount && !submitter.contains(member)).toList(), newcomerCount);
-addStep(times[0], Step.Action.CHANGE_MEMBERS, submitter, joinWithCommas(allMembers.stream().skip(memberCount - newcomerCount).map(member -> "+" + member).toList()));
-addStep(times[1], Step.Action.CHANGE_MEMBERS, submitter, joinWithCommas(leavers.stream().map(member -> "-" + member).toList()));
-}
+    /** The newcomers come first, so that no epoch has fewer members than genesis. */
+    private void addMemberChanges(List<Integer> submitter, double start, double end) {
+        double[] times = random.doubles(2, start + 1, end).sorted().toArray();
+        List<Integer> leavers = drawMembers(
+                allMembers.stream()
+                        .filter(member -> member < memberCount - newcomerCount && !submitter.contains(member))
+                        .toList(),
+                newcomerCount);
+        addStep(
+                times[0],
+                Step.Action.CHANGE_MEMBERS,
+                submitter,
+                joinWithCommas(allMembers.stream()
+                        .skip(memberCount - newcomerCount)
+                        .map(member -> "+" + member)
+                        .toList()));
+        addStep(
+                times[1],
+                Step.Action.CHANGE_MEMBERS,
+                submitter,
+                joinWithCommas(leavers.stream().map(member -> "-" + member).toList()));
+    }
 
-/** Adds episodes of one kind with random gaps. {@code addEpisode} maps a start time to an end time. */
+    /** Adds episodes of one kind with random gaps. {@code addEpisode} maps a start time to an end time. */
     private double addEpisodes(double start, double end, UnaryOperator<Double> addEpisode) {
         double episodeEnd = start;
         for (double time = start + random.nextDouble(20); time < end; time = episodeEnd + random.nextDouble(1, 25)) {

@@ -1,12 +1,11 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
-import org.balvane.auditlog.format.VerificationException;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.testkit.faults.system.Programs;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +25,17 @@ public record RunDirectory(Path path) {
     public record Settings(
             List<String> hosts,
             int shardCount,
-            int rate, int clientCount, int frontEndCount,
+            int rate,
+            int clientCount,
+            int frontEndCount,
             @Nullable String oldRoot) {}
 
     /** Generates the cluster, and the signed configurations that the plan submits. */
     public void prepareRun(Settings settings, List<Step> plan, List<String> nodeSettings) throws IOException {
         PlannedEpochs epochs = PlannedEpochs.of(this, plan);
-List<String> founderHosts = settings.hosts().subList(0, settings.hosts().size() - epochs.getNewcomers().size());
-Path hostsFile = Files.write(Files.createTempFile("hosts", ".txt"), founderHosts);
+        List<String> founderHosts = settings.hosts()
+                .subList(0, settings.hosts().size() - epochs.getNewcomers().size());
+        Path hostsFile = Files.write(Files.createTempFile("hosts", ".txt"), founderHosts);
         List<Object> arguments = new ArrayList<>(List.of(
                 "cluster",
                 "generate",
@@ -41,14 +43,17 @@ Path hostsFile = Files.write(Files.createTempFile("hosts", ".txt"), founderHosts
                 path,
                 "--hosts",
                 hostsFile,
-                "--members", founderHosts.size(),
+                "--members",
+                founderHosts.size(),
                 "--shards",
                 settings.shardCount(),
                 "--set",
                 "http_host = '0.0.0.0'"));
         nodeSettings.forEach(setting -> arguments.addAll(List.of("--set", setting)));
         // The old release starts the cluster at its own ledger version.
-Programs.runProgram(settings.oldRoot() == null ? Programs.getAuditlog() : Path.of(settings.oldRoot(), "bin/auditlog"), arguments);
+        Programs.runProgram(
+                settings.oldRoot() == null ? Programs.getAuditlog() : Path.of(settings.oldRoot(), "bin/auditlog"),
+                arguments);
         Files.delete(hostsFile);
         Files.write(
                 path.resolve("plan.txt"), plan.stream().map(Step::formatLine).toList());
@@ -76,11 +81,10 @@ Programs.runProgram(settings.oldRoot() == null ? Programs.getAuditlog() : Path.o
     }
 
     PlannedEpochs readEpochs() throws IOException {
-return PlannedEpochs.of(this, readPlan());
-}
+        return PlannedEpochs.of(this, readPlan());
+    }
 
     Path getMemberDirectory(int member) {
         return new ClusterDirectory(path).getMember(member).path();
     }
-
 }

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
-import java.util.stream.Stream;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.faults.Lies;
@@ -92,19 +91,19 @@ public record Step(double seconds, Action action, String members, String argumen
     }
 
     /** Returns whether the step submits a configuration. Those of a plan have consecutive epochs. */
-boolean startsEpoch() {
-return action == Action.ROTATE_KEYS || action == Action.CHANGE_MEMBERS || action == Action.CODE_HISTORY;
-}
+    boolean startsEpoch() {
+        return action == Action.ROTATE_KEYS || action == Action.CHANGE_MEMBERS || action == Action.CODE_HISTORY;
+    }
 
-MemberSet parseNewcomers() {
-return parseChangedMembers("+");
-}
+    MemberSet parseNewcomers() {
+        return parseChangedMembers("+");
+    }
 
-MemberSet parseLeavers() {
-return parseChangedMembers("-");
-}
+    MemberSet parseLeavers() {
+        return parseChangedMembers("-");
+    }
 
-Set<Lie> parseLies() {
+    Set<Lie> parseLies() {
         return Lies.parse(argument.isEmpty() ? List.of() : List.of(argument.split(",", -1)));
     }
 
@@ -120,16 +119,20 @@ Set<Lie> parseLies() {
     }
 
     private MemberSet parseChangedMembers(String sign) {
-if (action != Action.CHANGE_MEMBERS) {
-return MemberSet.EMPTY;
-}
-if (!argument.matches("[+-]\\d+(,[+-]\\d+)*")) {
-throw new IllegalArgumentException("the change is '" + argument + "'; expected signed numbers, such as +7,-0");
-}
-return MemberSet.of(Stream.of(argument.split(",", -1)).filter(item -> item.startsWith(sign)).mapToInt(item -> Integer.parseInt(item.substring(1))).toArray());
-}
+        if (action != Action.CHANGE_MEMBERS) {
+            return MemberSet.EMPTY;
+        }
+        if (!argument.matches("[+-]\\d+(,[+-]\\d+)*")) {
+            throw new IllegalArgumentException(
+                    "the change is '" + argument + "'; expected signed numbers, such as +7,-0");
+        }
+        return MemberSet.of(Stream.of(argument.split(",", -1))
+                .filter(item -> item.startsWith(sign))
+                .mapToInt(item -> Integer.parseInt(item.substring(1)))
+                .toArray());
+    }
 
-private static Step parseLine(String line) {
+    private static Step parseLine(String line) {
         String[] words = line.strip().split("\\s+", -1);
         if (words.length < 3 || words.length > 4 || !words[2].matches("all|leader|\\d+(,\\d+)*")) {
             throw new IllegalArgumentException(

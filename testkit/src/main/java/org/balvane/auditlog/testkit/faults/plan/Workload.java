@@ -93,8 +93,7 @@ public final class Workload {
         startTask(workload::logHedges);
         startTask(() -> workload.readers.probeNodes(true));
         startTask(() -> workload.readers.probeNodes(false));
-        startTask(() -> workload.appendEntries(
-                (double) settings.rate() / settings.clientCount()));
+        startTask(() -> workload.appendEntries((double) settings.rate() / settings.clientCount()));
     }
 
     private static void startTask(Task task) {

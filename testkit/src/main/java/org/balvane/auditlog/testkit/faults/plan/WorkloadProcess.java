@@ -25,27 +25,27 @@ final class WorkloadProcess {
     }
 
     void start() throws IOException {
-recordDown();
-launchProcess();
-}
+        recordDown();
+        launchProcess();
+    }
 
-boolean isRunning() {
-return process != null;
-}
+    boolean isRunning() {
+        return process != null;
+    }
 
     void stop() throws InterruptedException {
         recordDown();
         if (process != null) {
-process.destroyForcibly().waitFor();
-process = null;
-}
+            process.destroyForcibly().waitFor();
+            process = null;
+        }
     }
 
     void restart() throws IOException, InterruptedException {
         if (isRunning()) {
-stop();
-launchProcess();
-}
+            stop();
+            launchProcess();
+        }
     }
 
     void restartIfExited() throws IOException {
@@ -58,8 +58,8 @@ launchProcess();
     /** A {@link PrintStream} ignores the broken pipe of a workload that has just exited. */
     void requestHandover() {
         if (process != null) {
-new PrintStream(process.getOutputStream(), true, UTF_8).println();
-}
+            new PrintStream(process.getOutputStream(), true, UTF_8).println();
+        }
     }
 
     private void recordDown() {
