@@ -13,14 +13,24 @@ import org.balvane.auditlog.format.FormatException;
 final class BatchCipher {
     static final int TAG_LENGTH = 16;
 
-    private final Cipher cipher;
+    /**
+     * Up to this length the JDK's cipher is the faster one, because it makes no native call. AWS-LC takes less per byte, and
+     * is fast before any compilation (journal/wake-ups.md).
+     */
+    static final int MAX_SHORT_LENGTH = 4096;
+
+    private static final String ALGORITHM = "AES/GCM/NoPadding";
+
+    private final Cipher shortCipher;
+    private final Cipher longCipher;
     private final SecretKeySpec key;
     private final ByteBuffer nonce = ByteBuffer.allocate(12);
 
     BatchCipher(SessionKey sessionKey) {
         key = new SecretKeySpec(sessionKey.key().toByteArray(), "AES");
         try {
-            cipher = Cipher.getInstance("AES/GCM/NoPadding", AmazonCorrettoCryptoProvider.INSTANCE);
+            shortCipher = Cipher.getInstance(ALGORITHM, "SunJCE");
+            longCipher = Cipher.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("AES-GCM is unavailable", e);
         }
@@ -29,7 +39,7 @@ final class BatchCipher {
     /** Encrypts the first {@code length} bytes of {@code buffer} in place and appends the tag. */
     Bytes encrypt(int batchNumber, byte[] buffer, int length) {
         try {
-            initialize(Cipher.ENCRYPT_MODE, batchNumber);
+            Cipher cipher = initializeCipher(Cipher.ENCRYPT_MODE, batchNumber, length);
             return Bytes.wrap(buffer, 0, cipher.doFinal(buffer, 0, length, buffer, 0));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("AES-GCM encryption failed", e);
@@ -39,7 +49,7 @@ final class BatchCipher {
     /** Overwrites {@code ciphertext} with the plaintext, and returns that. */
     Bytes decrypt(int batchNumber, Bytes ciphertext) {
         try {
-            initialize(Cipher.DECRYPT_MODE, batchNumber);
+            Cipher cipher = initializeCipher(Cipher.DECRYPT_MODE, batchNumber, ciphertext.length());
             byte[] array = ciphertext.array();
             int offset = ciphertext.offset();
             return ciphertext.slice(0, cipher.doFinal(array, offset, ciphertext.length(), array, offset));
@@ -48,11 +58,13 @@ final class BatchCipher {
         }
     }
 
-    private void initialize(int mode, int batchNumber) throws GeneralSecurityException {
+    private Cipher initializeCipher(int mode, int batchNumber, int length) throws GeneralSecurityException {
+        Cipher cipher = length <= MAX_SHORT_LENGTH ? shortCipher : longCipher;
         cipher.init(
                 mode,
                 key,
                 new GCMParameterSpec(
                         8 * TAG_LENGTH, nonce.putInt(8, batchNumber).array()));
+        return cipher;
     }
 }

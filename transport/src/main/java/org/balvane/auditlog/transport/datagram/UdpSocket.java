@@ -41,6 +41,11 @@ final class UdpSocket implements EpollIoHandle {
     private static final boolean HAS_OFFLOAD = EpollDatagramChannel.isSegmentedDatagramPacketSupported();
     private static final int MAX_SEGMENT_COUNT = 64;
 
+    // MtuSearch finds each path's MTU, so the kernel need never fragment. It then draws no id for each IPv4 packet.
+    private static final int SOL_IP = 0;
+    private static final int IP_MTU_DISCOVER = 10;
+    private static final int IP_PMTUDISC_PROBE = 3;
+
     /** Holds what arrives at peak load during a pause of about 150 ms. */
     private static final int SOCKET_BUFFER_BYTES = 4 << 20;
 
@@ -89,6 +94,7 @@ final class UdpSocket implements EpollIoHandle {
         try {
             socket.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
             socket.setSendBufferSize(SOCKET_BUFFER_BYTES);
+            socket.setIntOpt(SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
             socket.bind(address);
         } catch (IOException e) {
             socket.close();

@@ -3,7 +3,7 @@
  * retransmission.
  *
  * <p>The messages for one peer from one turn of the event loop form a batch. The batch is encrypted once with
- * AES-128-GCM (AWS-LC), split into equal fragments, and extended by Reed-Solomon parity fragments; any {@code k}
+ * AES-128-GCM, split into equal fragments, and extended by Reed-Solomon parity fragments; any {@code k}
  * fragments rebuild it. All peers' fragments leave in {@code sendmmsg} calls of about 192 KiB, with segmentation
  * offload.
  *
