@@ -25,7 +25,8 @@ class BatchCipherTest {
         altered[0] ^= 1;
 
         assertThatThrownBy(() -> receiver.decrypt(7, Bytes.wrap(altered))).isInstanceOf(FormatException.class);
-        assertThatThrownBy(() -> receiver.decrypt(8, Bytes.wrap(ciphertext.toByteArray()))).isInstanceOf(FormatException.class);
+        assertThatThrownBy(() -> receiver.decrypt(8, Bytes.wrap(ciphertext.toByteArray())))
+                .isInstanceOf(FormatException.class);
         assertThat(receiver.decrypt(7, ciphertext)).isEqualTo(plaintext);
     }
 }
