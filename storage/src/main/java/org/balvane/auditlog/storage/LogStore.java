@@ -67,11 +67,8 @@ public final class LogStore implements Closeable {
     private volatile @Nullable Thread headerWriter;
     private OpenSegment segment;
 
-    /**
-     * The share of each limit at which the open segment is sealed. It is random, so that a quorum never pauses for a seal at once,
-     * and for the first segment it varies more, since all nodes may have started theirs together.
-     */
-    private double sealFraction = ThreadLocalRandom.current().nextDouble(0.5, 1);
+    /** The share of each limit at which the open segment is sealed. It varies, so that a quorum never pauses for a seal at once. */
+    private double sealFraction;
 
     private boolean sealRequested;
     private long storedCheckpointHeight;
@@ -90,6 +87,8 @@ public final class LogStore implements Closeable {
         recoveredState = result.state();
         recoveredHeaders = RetainedHeaderFile.recover(catalog.getDisk(), catalog.getLayout(), listener);
         segment = result.segment();
+        // All nodes may have begun this segment at the same height.
+        sealFraction = 1 - member % 32 / 64.0;
         storedCheckpointHeight = segment.getCommittedHeight();
         initialSealedHeight = Objects.requireNonNullElse(catalog.findLastSealed(), SegmentRange.EMPTY)
                 .lastHeight();
