@@ -49,10 +49,10 @@ final class AppendPipeline {
     private static final long TICK_MILLIS = 50;
     private static final long OVERLOAD_PAUSE_MILLIS = 25;
     /**
-     * Under overload, an unsent entry is refused if its receipt would come later than this and than its caller's wait. It leaves a second
-     * for a rise of the delay.
+     * Under overload, an unsent entry is refused if its receipt would come later than this and than its caller's wait. It leaves half of
+     * the three seconds in which such an entry gets an answer for a rise of the delay.
      */
-    private static final long OVERLOAD_DEADLINE_MILLIS = 2000;
+    private static final long OVERLOAD_DEADLINE_MILLIS = 1500;
 
     private final ShardContext shard;
     private final ProducerId producer;

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * needs several round trips for the backlog. Confined to the shard's event loop.
  */
 final class Standby {
-    /** Also the delay of the first dial, which a short command therefore never makes. */
+    /**
+     * A producer dials only once it has had receipts for this long, without a gap as long. Short commands and thousands of light producers
+     * would otherwise multiply their handshakes.
+     */
     private static final long DIAL_INTERVAL_MILLIS = 1_000;
 
     /** The node with the shortest round trip of this many dials is kept. Each is a race of several nodes. */
@@ -19,7 +22,8 @@ final class Standby {
     private final ShardContext shard;
     private @Nullable NodeConnection connection;
     private long roundTripMillis;
-    private long dialedMillis = Futures.getTimeMillis();
+    private long nextDialMillis;
+    private long progressMillis = Futures.getTimeMillis() - DIAL_INTERVAL_MILLIS;
     private int dialCount;
     private boolean isDialing;
     private boolean isClosed;
@@ -46,10 +50,14 @@ final class Standby {
         return taken;
     }
 
-    /** Looks for a node, or a nearer one, if a dial is due. */
+    /** Takes a receipt of {@code activeMember}, and looks for a node, or a nearer one, if a dial is due. */
     void maintainConnection(int activeMember) {
-        if (Futures.getTimeMillis() - dialedMillis >= DIAL_INTERVAL_MILLIS
-                && (findConnection() == null || dialCount < COMPARED_DIAL_COUNT)) {
+        long now = Futures.getTimeMillis();
+        if (now - progressMillis >= DIAL_INTERVAL_MILLIS) {
+            nextDialMillis = now + DIAL_INTERVAL_MILLIS;
+        }
+        progressMillis = now;
+        if (now >= nextDialMillis && (findConnection() == null || dialCount < COMPARED_DIAL_COUNT)) {
             dialOther(activeMember, false);
         }
     }
@@ -61,7 +69,7 @@ final class Standby {
         }
         isDialing = true;
         dialCount++;
-        dialedMillis = Futures.getTimeMillis();
+        nextDialMillis = Futures.getTimeMillis() + DIAL_INTERVAL_MILLIS;
         MemberSet excluded =
                 MemberSet.of(activeMember).with(connection == null ? activeMember : connection.getMember());
         shard.handle(

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -79,6 +80,9 @@ final class MockShard implements AutoCloseable {
 
     /** The member that received each bundle. */
     final List<Integer> appendTargets = new CopyOnWriteArrayList<>();
+
+    /** How many connections all members have accepted. */
+    final AtomicInteger connectionCount = new AtomicInteger();
 
     /** The member that received the first query of a producer's state on each connection. */
     final List<Integer> stateQueryTargets = new CopyOnWriteArrayList<>();
@@ -450,6 +454,7 @@ final class MockShard implements AutoCloseable {
         private boolean wasAskedForState;
 
         Session(int member) {
+            connectionCount.incrementAndGet();
             this.member = member;
         }
 

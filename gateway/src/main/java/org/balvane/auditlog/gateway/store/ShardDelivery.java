@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class ShardDelivery implements Delivery.Store {
     private static final Logger LOG = LoggerFactory.getLogger(ShardDelivery.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    /** After this, callers are told to retry, which they can do at the active gateway. */
+    private static final Duration MAX_TAKEOVER_TIME = Duration.ofMillis(1500);
+
     static final int ENTRY_OVERHEAD_BYTES = 256;
     /** With {@link #ENTRY_OVERHEAD_BYTES}, this keeps the client's buffer from ever filling. */
     private static final int MAX_SENT_BYTES =
@@ -196,13 +200,19 @@ final class ShardDelivery implements Delivery.Store {
             }
             // A conflict proves that no remaining entry can be included under its number, so new numbers are safe.
             isSuperseded |= hasReason(problem, AppendException.Reason.CONFLICT);
-            // A second conflict at one position means that the peer is still active.
-            if (scope == RetryScope.FAILOVER_PEER
-                    && hasReason(problem, AppendException.Reason.CONFLICT)
-                    && !queue.getSavedEnd().equals(takeoverStart)) {
-                takeoverStart = queue.getSavedEnd();
-                LOG.info("Shard {}: taking over producer {} from the failover peer", shard, stream.getId());
-                continue;
+            if (scope == RetryScope.FAILOVER_PEER && hasReason(problem, AppendException.Reason.CONFLICT)) {
+                if (!queue.getSavedEnd().equals(takeoverStart)) {
+                    takeoverStart = queue.getSavedEnd();
+                    LOG.info("Shard {}: taking over producer {} from the failover peer", shard, stream.getId());
+                    continue;
+                }
+                // A second conflict at one position means that the peer is still active. While it has a bundle in
+                // flight at all times, no
+                // numbering of this gateway can commit.
+                if (queue.getStallTime().compareTo(MAX_TAKEOVER_TIME) > 0) {
+                    queue.failWaiters(new TimeoutException("the failover peer keeps appending to shard " + shard
+                            + "; the entries stay spooled until it pauses, or saves a retry of them"));
+                }
             }
             if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.REJECTED) {
                 queue.recordRejection(new DeliveryRejection(shard, error.getDetail()));

@@ -189,17 +189,24 @@ final class ShardQueue {
     }
 
     void recordRejection(DeliveryRejection newRejection) {
-        List<CompletableFuture<Optional<Receipt>>> waiters;
         synchronized (this) {
             rejection = newRejection;
+        }
+        failWaiters(newRejection);
+    }
+
+    /** Fails the pending results of {@link #awaitSaved}. Their entries stay queued. */
+    void failWaiters(Exception cause) {
+        List<CompletableFuture<Optional<Receipt>>> waiters;
+        synchronized (this) {
             waiters = List.copyOf(waitersByNumber.values());
             waitersByNumber.clear();
         }
-        waiters.forEach(waiter -> waiter.completeExceptionally(newRejection));
+        waiters.forEach(waiter -> waiter.completeExceptionally(cause));
     }
 
     /**
-     * Completes once entry {@code number} and all earlier ones are saved, or fails with a {@link DeliveryRejection}. The result has the
+     * Completes once entry {@code number} and all earlier ones are saved, or fails with the cause of {@link #failWaiters}. The result has the
      * receipt only if that arrives during the wait.
      */
     synchronized CompletableFuture<Optional<Receipt>> awaitSaved(long number) {

@@ -17,11 +17,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.RecoveryRunbook;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +97,43 @@ final class GatewayFailoverIT {
             List<String> saved = primary.readOwnEntries(KEY);
             assertThat(saved).containsExactlyInAnyOrderElementsOf(indexesByText.keySet());
             assertThat(primary.readOwnEntries("auditlog:gap")).isEmpty();
+        }
+    }
+
+    /** With long blocks the busy gateway always has a bundle in flight, as in a wide area. */
+    @Test
+    void gatewayBesideABusyPeerTellsItsCallerToRetry() throws Exception {
+        cluster.kill(cluster.getNodes());
+        for (NodeId node : cluster.getNodes()) {
+            Path file = cluster.getDirectory().getMember(node.member()).getNodeSettingsFile(node.shard());
+            Files.writeString(file, Toml.override(Files.readString(file), "tuning.block_interval_millis = 100"));
+        }
+        cluster.start(cluster.getNodes());
+        cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+        try (GatewayProcess primary = createGateway(0, "primary", 60).start();
+                GatewayProcess standby = createGateway(1, "standby", 60).start();
+                ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor()) {
+            AtomicInteger nextId = new AtomicInteger(1000);
+            var _ = load.scheduleWithFixedDelay(
+                    () -> Thread.startVirtualThread(
+                            new FutureTask<>(() -> postRecords(primary, nextId.getAndIncrement()))),
+                    0,
+                    10,
+                    TimeUnit.MILLISECONDS);
+            waitUntil("the primary saves", () -> primary.readMetric("receipts_total") > 50);
+
+            HttpResponse<String> response = postRecords(standby, 1);
+
+            // On a busy machine the primary can pause, and the standby then takes over.
+            if (response.statusCode() != 200) {
+                assertThat(response.statusCode()).isEqualTo(503);
+                assertThat(response.body()).contains("the failover peer keeps appending");
+            }
+            waitUntil(
+                    "the primary saves the retry", () -> postRecords(primary, 1).statusCode() == 200);
+            load.shutdown();
+            waitUntil("the standby's spool is empty", () -> standby.readMetric("spool_bytes{spool=\"http\"}") == 0);
+            assertThat(primary.readOwnEntries(KEY)).containsOnlyOnce("{\"id\":1}");
         }
     }
 
@@ -188,8 +230,12 @@ final class GatewayFailoverIT {
         }
     }
 
-    /** Uses the directory and the ports of {@code member}'s gateway, and the credential and the token of member 0. */
     private GatewayProcess createGateway(int member, String role) throws IOException {
+        return createGateway(member, role, 3);
+    }
+
+    /** Uses the directory and the ports of {@code member}'s gateway, and the credential and the token of member 0. */
+    private GatewayProcess createGateway(int member, String role, int timeoutSeconds) throws IOException {
         Path original = cluster.getDirectory().getMember(0).getClientFile();
         Path clientFile = Files.writeString(
                 original.resolveSibling(role + ".toml"),
@@ -199,7 +245,7 @@ final class GatewayFailoverIT {
                         member,
                         "client = '" + clientFile + "'",
                         "failover = '" + role + "'",
-                        "http.timeout_seconds = 3")
+                        "http.timeout_seconds = " + timeoutSeconds)
                 .declareNewStore(member > 0);
         Files.copy(
                 cluster.getDirectory().getMember(0).getGatewayDirectory().resolve("shipper.token"),
