@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.balvane.auditlog.custody.CodedDirectory;
+import org.balvane.auditlog.custody.LogPeriod;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -206,7 +208,8 @@ public final class Audit implements Closeable {
             CodedDirectory directory = new CodedDirectory(path);
             int shard = directory.exists() ? directory.findShard(chain) : -1;
             if (shard >= 0 && shards.containsKey(shard)) {
-                CodedDirectory.Verdict verdict = directory.verifyHeaders(chain, shard);
+                CodedDirectory.Verdict verdict = directory.verifyHeaders(
+                        chain, shard, Objects.requireNonNullElse(options.period(), LogPeriod.ALL));
                 getShard(shard).addCodedHeight(verdict.start(), verdict.height());
                 Optional.ofNullable(verdict.problem()).ifPresent(warnings::add);
             }

@@ -2,6 +2,7 @@ package org.balvane.auditlog.audit;
 
 import java.time.Instant;
 import java.util.Map;
+import org.balvane.auditlog.custody.LogPeriod;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.FormatException;
 
@@ -11,7 +12,7 @@ import org.balvane.auditlog.format.FormatException;
  *
  * @param earlierEnds by shard, where an earlier audit ended. The log must continue from there
  */
-public record AuditPeriod(Instant since, Instant until, Map<Integer, End> earlierEnds) {
+public record AuditPeriod(Instant since, Instant until, Map<Integer, End> earlierEnds) implements LogPeriod {
     /** The fields of a {@link ShardReport} that identify its last block. */
     public record End(int shard, long height, long size, String checkpointHash) {}
 
@@ -21,7 +22,8 @@ public record AuditPeriod(Instant since, Instant until, Map<Integer, End> earlie
         }
     }
 
-    boolean isBeforeStart(BlockHeader header) {
+    @Override
+    public boolean isBeforeStart(BlockHeader header) {
         End earlier = earlierEnds.get(header.origin().shard());
         return header.height() == 0
                 || (earlier != null
@@ -29,7 +31,8 @@ public record AuditPeriod(Instant since, Instant until, Map<Integer, End> earlie
                         : getTime(header).isBefore(since));
     }
 
-    boolean isAfterEnd(BlockHeader header) {
+    @Override
+    public boolean isAfterEnd(BlockHeader header) {
         return !isBeforeStart(header) && !getTime(header).isBefore(until);
     }
 

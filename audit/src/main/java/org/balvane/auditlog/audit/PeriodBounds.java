@@ -29,6 +29,10 @@ final class PeriodBounds {
         }
     }
 
+    boolean isBeforeStart(BlockHeader header) {
+        return period.isBeforeStart(header);
+    }
+
     /** Returns the height up to which blocks are verified to lie before the period. */
     long getStartHeight() {
         return startHeight;

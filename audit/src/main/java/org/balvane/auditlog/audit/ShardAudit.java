@@ -87,6 +87,7 @@ final class ShardAudit implements Closeable {
     /** Has the gaps from {@code start} to {@code height}, whose signed headers verify, reported as coded. */
     void addCodedHeight(BlockHeader start, long height) {
         boolean isLogStart = start.height() == 0
+                || (bounds != null && bounds.isBeforeStart(start))
                 || createRetentionCheck().hasExpired(start.summary().timeMillis());
         codedHeights.merge(isLogStart ? 0 : start.height(), height, Math::max);
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.NavigableSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -55,11 +56,15 @@ public record CodedDirectory(Path path) {
         }
     }
 
-    /** Verifies what one member can verify alone, which excludes the content of the entries. */
-    public Verdict verifyHeaders(ConfigurationChain chain, int shard) throws IOException {
+    /** Verifies what one member can verify alone of {@code period}, which excludes the content of the entries. */
+    public Verdict verifyHeaders(ConfigurationChain chain, int shard, LogPeriod period) throws IOException {
         BlockHeader start = LedgerState.createGenesis(chain, shard).getHeader();
         BlockHeader last = start;
-        for (long number = findFirstNumber(); ; number++) {
+        long firstNumber = PeriodSearch.findFirstNumber(
+                findFirstNumber(),
+                period,
+                number -> Stream.ofNullable(findRangeFile(number)).toList());
+        for (long number = firstNumber; !period.isAfterEnd(last); number++) {
             Path filePath = getLayout().getRangeFile(number);
             try {
                 RangeFile file = RangeFile.readBack(new RangeLocation.Local(filePath), _ -> {});
@@ -83,6 +88,7 @@ public record CodedDirectory(Path path) {
                 return new Verdict(start, last.height(), filePath + " is damaged: " + e.getMessage());
             }
         }
+        return new Verdict(start, last.height(), null);
     }
 
     NavigableSet<Long> listNumbers() throws IOException {

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentRebuilder {
     private final List<CodedDirectory> directories;
+    private final LogPeriod period;
     private final Path output;
     private final Origin origin;
 
@@ -50,19 +51,22 @@ public final class SegmentRebuilder {
     private LedgerState state;
     private @Nullable Snapshot segmentStart;
     private boolean hasStarted;
+    private boolean hasSegmentAfterPeriod;
     private @Nullable SegmentWriter segment;
 
-    private SegmentRebuilder(ConfigurationChain chain, int shard, List<CodedDirectory> directories, Path output) {
+    private SegmentRebuilder(
+            ConfigurationChain chain, int shard, List<CodedDirectory> directories, LogPeriod period, Path output) {
         this.chain = chain;
         this.directories = directories;
+        this.period = period;
         this.output = output;
         origin = chain.getOrigin(shard);
         state = LedgerState.createGenesis(chain, shard);
     }
 
-    /** Writes segments below {@code output}, in the layout of an archive. Returns, by shard, why the later ranges could not be rebuilt. */
-    public static Map<Integer, String> rebuildSegments(ConfigurationChain chain, List<Path> paths, Path output)
-            throws IOException {
+    /** Writes the segments of {@code period} and the next one below {@code output}, in the layout of an archive. Returns, by shard, why the later ranges could not be rebuilt. */
+    public static Map<Integer, String> rebuildSegments(
+            ConfigurationChain chain, List<Path> paths, LogPeriod period, Path output) throws IOException {
         SortedMap<Integer, List<CodedDirectory>> directoriesByShard = new TreeMap<>();
         for (Path path : paths) {
             CodedDirectory directory = new CodedDirectory(path);
@@ -76,7 +80,7 @@ public final class SegmentRebuilder {
         Map<Integer, String> problems = new TreeMap<>();
         for (Map.Entry<Integer, List<CodedDirectory>> shard : directoriesByShard.entrySet()) {
             try {
-                new SegmentRebuilder(chain, shard.getKey(), shard.getValue(), output).rebuildShard();
+                new SegmentRebuilder(chain, shard.getKey(), shard.getValue(), period, output).rebuildShard();
             } catch (HistoryUnavailableException | VerificationException | FormatException e) {
                 problems.put(shard.getKey(), String.valueOf(e.getMessage()));
             }
@@ -87,7 +91,8 @@ public final class SegmentRebuilder {
     private void rebuildShard() throws IOException, VerificationException {
         directories.stream().filter(directory -> !directory.isOfStore()).forEach(this::readSegmentStarts);
         try {
-            for (long number = findFirstNumber(); ; number++) {
+            long firstNumber = PeriodSearch.findFirstNumber(findFirstNumber(), period, this::selectFiles);
+            for (long number = firstNumber; !hasSegmentAfterPeriod; number++) {
                 List<RangeFile> files = selectFiles(number);
                 if (!hasEnoughFragments(files)
                         && !chain.listLostSpans(origin.shard()).isEmpty()) {
@@ -220,11 +225,19 @@ public final class SegmentRebuilder {
             segment = new SegmentWriter(output, origin, segmentStart);
         }
         segment.appendBlock(block);
-        if (checkpoint != null && segment.appendCheckpoint(checkpoint)) {
+        if (checkpoint != null && (segment.appendCheckpoint(checkpoint) || isPeriodBoundary(checkpoint.header()))) {
+            hasSegmentAfterPeriod |= segmentStart != null && period.isAfterEnd(segmentStart.header());
             segment.close();
             segment = null;
             segmentStart = state.toSnapshot(checkpoint.signatures());
         }
+    }
+
+    /** A segment ends at the first checkpoint after each end of the period, so that the audits of adjacent periods meet there. */
+    private boolean isPeriodBoundary(BlockHeader checkpoint) {
+        boolean startsBefore =
+                !period.equals(LogPeriod.ALL) && (segmentStart == null || period.isBeforeStart(segmentStart.header()));
+        return period.isAfterEnd(checkpoint) || (startsBefore && !period.isBeforeStart(checkpoint));
     }
 
     private @Nullable CertifiedHeader findJoiningCheckpoint(BlockHeader header) {

@@ -305,16 +305,17 @@ class CodedHistoryTest {
         ConfigurationChain configurations = chain.getState().getConfigurations();
 
         assertCodedBlocksRebuildOffline(List.of(0, 1, 2, 3, 4));
-        assertThat(new CodedDirectory(shard.getDirectory(2)).verifyHeaders(configurations, 0))
+        assertThat(new CodedDirectory(shard.getDirectory(2)).verifyHeaders(configurations, 0, LogPeriod.ALL))
                 .isEqualTo(new CodedDirectory.Verdict(
                         chain.getState(0).getHeader(), shard.getCoded().lastHeight(), null));
         assertThat(new CodedDirectory(shard.getDirectory(0))
-                        .verifyHeaders(configurations, 0)
+                        .verifyHeaders(configurations, 0, LogPeriod.ALL)
                         .problem())
                 .contains("000000001.range is damaged");
         assertThat(SegmentRebuilder.rebuildSegments(
                                 shard.cluster.chain,
                                 List.of(shard.getDirectory(0), shard.getDirectory(2), shard.getDirectory(3)),
+                                LogPeriod.ALL,
                                 Files.createTempDirectory(directory, "rebuilt"))
                         .get(0))
                 .contains("range 1", "2 intact fragments");
@@ -352,6 +353,7 @@ class CodedHistoryTest {
         assertThat(SegmentRebuilder.rebuildSegments(
                         shard.cluster.chain,
                         members.stream().map(shard::getDirectory).toList(),
+                        LogPeriod.ALL,
                         output))
                 .isEmpty();
         long height = 0;

@@ -75,7 +75,7 @@ class ExpiredMembersTest {
         }
         shard.assertBlocksReadBack(3, firstHeight, shard.getCoded().lastHeight());
         assertThat(new CodedDirectory(shard.getDirectory(3))
-                        .verifyHeaders(shard.chain.getState().getConfigurations(), 0))
+                        .verifyHeaders(shard.chain.getState().getConfigurations(), 0, LogPeriod.ALL))
                 .isEqualTo(new CodedDirectory.Verdict(
                         shard.chain.getBlock(firstHeight - 1).header(),
                         shard.getCoded().lastHeight(),

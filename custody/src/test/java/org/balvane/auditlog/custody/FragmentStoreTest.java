@@ -144,6 +144,7 @@ class FragmentStoreTest {
                         List.of(
                                 shard.getStoreLayout(1).directory(),
                                 shard.getStoreLayout(3).directory()),
+                        LogPeriod.ALL,
                         output))
                 .isEmpty();
 

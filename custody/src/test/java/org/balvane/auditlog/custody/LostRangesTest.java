@@ -99,6 +99,7 @@ class LostRangesTest {
         assertThat(SegmentRebuilder.rebuildSegments(
                         chain.getState().getConfigurations(),
                         List.of(shard.getDirectory(0), shard.getDirectory(1)),
+                        LogPeriod.ALL,
                         output))
                 .isEmpty();
         assertThat(SegmentFiles.list(output))

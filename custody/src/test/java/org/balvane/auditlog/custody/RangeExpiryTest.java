@@ -177,7 +177,10 @@ class RangeExpiryTest {
         Path output = Files.createDirectory(directory.resolve("rebuilt"));
 
         assertThat(SegmentRebuilder.rebuildSegments(
-                        shard.cluster.chain, List.of(shard.getDirectory(1), shard.getDirectory(3)), output))
+                        shard.cluster.chain,
+                        List.of(shard.getDirectory(1), shard.getDirectory(3)),
+                        LogPeriod.ALL,
+                        output))
                 .isEmpty();
 
         long height = SegmentFiles.list(output).getFirst().firstHeight() - 1;

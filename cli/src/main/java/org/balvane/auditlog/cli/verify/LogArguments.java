@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
@@ -22,6 +23,7 @@ import org.balvane.auditlog.audit.Finding;
 import org.balvane.auditlog.audit.SegmentInventory;
 import org.balvane.auditlog.audit.ShardReport;
 import org.balvane.auditlog.custody.CodedDirectory;
+import org.balvane.auditlog.custody.LogPeriod;
 import org.balvane.auditlog.custody.SegmentRebuilder;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Domain;
@@ -128,7 +130,8 @@ final class LogArguments {
         try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
             Path output = rebuildDirectory == null ? temporary.path() : Files.createDirectories(rebuildDirectory);
             return runAudit(chain, inventory, options, directories -> {
-                rebuildProblems = SegmentRebuilder.rebuildSegments(chain, directories, output);
+                rebuildProblems = SegmentRebuilder.rebuildSegments(
+                        chain, directories, Objects.requireNonNullElse(period, LogPeriod.ALL), output);
                 return SegmentFiles.list(output);
             });
         }

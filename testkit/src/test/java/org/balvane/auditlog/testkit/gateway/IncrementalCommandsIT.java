@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,11 +19,14 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentReader;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The commands that continue from an earlier run's result: export, prove consistency and audit. */
 final class IncrementalCommandsIT {
@@ -154,17 +158,7 @@ final class IncrementalCommandsIT {
             assertThat(parseEntries(Auditlog.runSuccessfully(export))).isEqualTo(first);
             appendLines(cluster, 1, "other", 200);
             List<String> coded = appendLines(cluster, 0, "b", 200);
-            Path data = cluster.getDirectory().getMember(0).getDataDirectory(0);
-            GatewayProcess.waitUntil("member 0 has deleted its full copies", () -> {
-                try {
-                    BlockHeader start = SegmentReader.readStart(
-                                    SegmentFiles.list(data).getFirst())
-                            .header();
-                    return start != null && start.treeSize() == 600;
-                } catch (NoSuchFileException _) {
-                    return false;
-                }
-            });
+            waitUntilCoded(cluster, 0, 600);
             List<String> recent = appendLines(cluster, 0, "c", 2);
 
             assertThat(parseEntries(Auditlog.runSuccessfully(export)))
@@ -223,6 +217,60 @@ final class IncrementalCommandsIT {
                             .errors())
                     .contains("an audit that failed");
         }
+    }
+
+    @Test
+    void periodsOfCodedHistoryNeedOnlyTheirOwnRanges() throws Exception {
+        Path path = root.resolve("cluster");
+        Auditlog.runSuccessfully("cluster", "up", "--directory", path, "--full-copy-period=2s", "--range-bytes=16384");
+        try (LocalCluster cluster = LocalCluster.open(path, LaunchHooks.NONE)) {
+            List<Instant> times = new ArrayList<>();
+            for (int round = 0; round < 7; round++) {
+                appendLines(cluster, 0, "round-" + round, 100);
+                waitUntilCoded(cluster, 0, 100L * (round + 1));
+                times.add(Instant.now());
+            }
+            waitUntilCoded(cluster, 1, 700);
+            cluster.stop(cluster.getNodes());
+            Path report = root.resolve("report");
+
+            JsonNode first = auditPeriod(cluster, "first", "--since", times.get(1), "--until", times.get(2));
+            Files.writeString(report, first.toString());
+            JsonNode second = auditPeriod(cluster, "second", "--since", times.get(2), "--until", times.get(3));
+            JsonNode rest = auditPeriod(cluster, "rest", "--continue", report);
+
+            assertThat(second.at("/shards/0/since_hash")).isEqualTo(first.at("/shards/0/checkpoint_hash"));
+            assertThat(rest.at("/shards/0/size").asLong()).isEqualTo(700);
+            List<SegmentFile> rebuilt = SegmentFiles.list(root.resolve("first"));
+            // The log time lags, so it may place one more round before each bound.
+            assertThat(rebuilt.getFirst().range().firstIndex()).isBetween(100L, 300L);
+            assertThat(rebuilt.getLast().range().endIndex()).isBetween(300L, 600L);
+        }
+    }
+
+    private JsonNode auditPeriod(LocalCluster cluster, String name, Object... options) throws Exception {
+        List<Object> command = new ArrayList<>(
+                List.of("audit", "--genesis", cluster.getDirectory().getGenesisFile(), "--json"));
+        command.addAll(List.of(options));
+        command.addAll(List.of("--rebuild-directory", root.resolve(name)));
+        Stream.of(0, 1)
+                .forEach(member ->
+                        command.add(cluster.getDirectory().getMember(member).getDataDirectory(0)));
+        return JsonMapper.shared().readTree(Auditlog.runSuccessfully(command.toArray()));
+    }
+
+    private static void waitUntilCoded(LocalCluster cluster, int member, long entryCount) throws Exception {
+        Path data = cluster.getDirectory().getMember(member).getDataDirectory(0);
+        GatewayProcess.waitUntil("member " + member + " has deleted its full copies", () -> {
+            try {
+                BlockHeader start = SegmentReader.readStart(
+                                SegmentFiles.list(data).getFirst())
+                        .header();
+                return start != null && start.treeSize() == entryCount;
+            } catch (NoSuchFileException _) {
+                return false;
+            }
+        });
     }
 
     private static Process startFollower(Path client, Path cursor, Path output) throws IOException {
