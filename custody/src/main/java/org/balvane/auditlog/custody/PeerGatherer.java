@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import java.util.SplittableRandom;
+import org.balvane.auditlog.format.peers.SourceSelector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,11 +42,16 @@ final class PeerGatherer {
     /** A node drops a message for a peer whose queue is long. */
     private static final Duration RESEND_DELAY = Duration.ofSeconds(2);
 
-    private final CustodyHost host;
+    /** What a bad or missing answer adds to a peer's delay. That halves in about three minutes. */
+ private static final Duration FAILURE_DELAY = Duration.ofSeconds(3);
+
+ private final CustodyHost host;
     private final Map<Long, Call> callsById = new ConcurrentHashMap<>();
 
-    /** When each peer's last answer arrived after its request, or the maximum if that answer was bad or is outstanding. */
-    private final AtomicLongArray latencyNanos = new AtomicLongArray(Limits.MAX_MEMBER_COUNT);
+    /** Each is used under its own lock. Rebuilding takes far longer than reading, so its delays are kept apart. */
+    private final SourceSelector readSources = createSelector();
+
+    private final SourceSelector rebuildSources = createSelector();
 
     interface Receiver {
         /** Takes an answer, and returns false if it adds nothing. Throws if it is invalid. */
@@ -117,9 +124,8 @@ final class PeerGatherer {
         long id = ThreadLocalRandom.current().nextLong();
         Call call = new Call(ConcurrentHashMap.newKeySet(), new LinkedBlockingQueue<>());
         callsById.put(id, call);
-        try {
-            return runner.run(new Round(peers, call, createRequest.apply(id), receiver));
-        } finally {
+        Round round = new Round(peers, call, createRequest.apply(id), receiver);
+ try { return runner.run(round); } finally { round.closeRequests();
             callsById.remove(id);
         }
     }
@@ -135,12 +141,12 @@ final class PeerGatherer {
         }
     }
 
-    /** Concurrent calls so spread over the peers. */
-    private synchronized int takeFastestPeer(List<Integer> candidates) {
-        int peer = Collections.min(candidates, Comparator.comparingLong(latencyNanos::get));
-        candidates.removeIf(candidate -> candidate == peer);
-        latencyNanos.set(peer, Long.MAX_VALUE);
-        return peer;
+    private static SourceSelector createSelector() {
+        return new SourceSelector(Limits.MAX_MEMBER_COUNT, new SplittableRandom(), _ -> 0);
+    }
+
+    private static long getTimeMillis() {
+        return System.nanoTime() / 1_000_000;
     }
 
     private final class Round {
@@ -148,7 +154,8 @@ final class PeerGatherer {
         private final Bytes request;
         private final Duration hedgeDelay;
         private final Receiver receiver;
-        private final List<Integer> unaskedPeers = new ArrayList<>();
+        private final SourceSelector sources;
+ private MemberSet unaskedPeers;
 
         /** The request times of the peers whose answers have not been processed. */
         private final Map<Integer, Long> requestNanosByPeer = new HashMap<>();
@@ -156,10 +163,11 @@ final class PeerGatherer {
         Round(MemberSet peers, Call call, CustodyMessage.Request request, Receiver receiver) {
             this.call = call;
             this.request = CustodyMessage.CODEC.encode(request);
-            hedgeDelay = request instanceof CustodyMessage.GetRebuiltCells ? REBUILD_HEDGE_DELAY : HEDGE_DELAY;
+            boolean isRebuild = request instanceof CustodyMessage.GetRebuiltCells;
+ hedgeDelay = isRebuild ? REBUILD_HEDGE_DELAY : HEDGE_DELAY;
+ sources = isRebuild ? rebuildSources : readSources;
             this.receiver = receiver;
-            peers.forEach(unaskedPeers::add);
-            Collections.shuffle(unaskedPeers);
+            unaskedPeers = peers;
         }
 
         boolean run(IntSupplier countMissingAnswers, Duration timeout) throws InterruptedException {
@@ -208,7 +216,9 @@ final class PeerGatherer {
         private void askPeers(int peerCount) {
             MemberSet peers = MemberSet.EMPTY;
             while (peers.size() < peerCount && !unaskedPeers.isEmpty()) {
-                int peer = takeFastestPeer(unaskedPeers);
+                int peer;
+ synchronized (sources) { peer = sources.chooseSource(unaskedPeers, getTimeMillis()); sources.recordOpened(peer); }
+ unaskedPeers = unaskedPeers.without(peer);
                 peers = peers.with(peer);
                 call.awaitedPeers().add(peer);
                 requestNanosByPeer.put(peer, System.nanoTime());
@@ -216,17 +226,39 @@ final class PeerGatherer {
             host.send(peers, request);
         }
 
-        private void acceptAnswer(int peer, Bytes body) {
-            long elapsedNanos = System.nanoTime() - Objects.requireNonNull(requestNanosByPeer.remove(peer));
-            if (body.length() == 0) {
-                return;
+        /** Only a peer that has been silent for the hedge delay has failed. */
+        void closeRequests() {
+            synchronized (sources) {
+                requestNanosByPeer.forEach((peer, requestNanos) -> {
+                    sources.recordClosed(peer);
+                    if (System.nanoTime() - requestNanos >= hedgeDelay.toNanos()) {
+                        sources.recordFailure(peer, FAILURE_DELAY.toMillis(), getTimeMillis());
+                    }
+                });
             }
+        }
+
+        private void acceptAnswer(int peer, Bytes body) {
+            long elapsedNanos = System.nanoTime() - Objects.requireNonNull(requestNanosByPeer.get(peer));
+            boolean isValid = false;
             try {
-                receiver.accept(peer, body);
-                latencyNanos.set(peer, elapsedNanos);
+                if (body.length() > 0) {
+                    receiver.accept(peer, body);
+                    isValid = true;
+                }
             } catch (VerificationException | FormatException e) {
                 LOG.warn("Rejected coded history from member {}: {}", peer, e.getMessage());
+            }
+            requestNanosByPeer.remove(peer);
+            synchronized (sources) {
+                sources.recordClosed(peer);
+                if (isValid) {
+                    sources.recordReply(peer, elapsedNanos / 1_000_000, FAILURE_DELAY.toMillis(), getTimeMillis());
+                } else {
+                    sources.recordFailure(peer, FAILURE_DELAY.toMillis(), getTimeMillis());
+                }
             }
         }
     }
 }
+

@@ -72,26 +72,24 @@ class AssistedRepairTest {
         Custody first = shard.getNode(1).store.getCatalog().read(0);
         int rebuiltLength = StripeRun.listLongest(first).getFirst().getFragmentLength();
         AtomicInteger lieCount = new AtomicInteger();
+ AtomicInteger firstPeer = new AtomicInteger(-1);
         for (int liar = 1; liar < 16; liar++) {
             // Whichever peer is asked first lies.
-            AtomicBoolean isLiar = new AtomicBoolean();
+            int peer = liar;
             shard.getNode(liar).lie = body -> {
-                if (body.length() != rebuiltLength || !(isLiar.get() || lieCount.get() == 0)) {
-                    return body;
-                }
-                isLiar.set(true);
-                lieCount.incrementAndGet();
+                if (body.length() != rebuiltLength || (firstPeer.compareAndExchange(-1, peer) != -1 && firstPeer.get() != peer)) { return body; } lieCount.incrementAndGet();
                 return flipLastBit(body);
             };
         }
 
         repairFiles(wiped, 1);
         assertThat(wiped.receivedByteCount).hasValueGreaterThan(first.contentLength() / 2);
+ assertThat(lieCount.getAndSet(0)).isPositive();
         for (int repetition = 0; repetition < 20; repetition++) {
             wiped.coder.restoreFragment(first, shard.chain.getState());
         }
 
-        assertThat(lieCount).hasValue(1);
+        assertThat(lieCount).hasValue(0);
     }
 
     /** Returns the length of the files, which are intact. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.format.peers.SourceSelector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -322,3 +323,5 @@ final class RequestScheduler<K> {
         return dueMillis <= now;
     }
 }
+
+

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.format.peers.SourceSelector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -395,3 +396,5 @@ class RequestSchedulerTest {
         return 35 + 0.7 * roundTripMillis + 2 * model.computeTransferMillis(BLOCK_BYTES);
     }
 }
+
+

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.history;
 
+import java.util.SplittableRandom;
+import org.balvane.auditlog.format.peers.SourceSelector;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,8 +13,8 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 
 /**
- * Shares the repair thread's time equally among the peers: the one that has used least is asked next. A slow or lying
- * peer therefore wastes only its own share, whatever it answers. Not thread-safe.
+ * Chooses the peers that supply a segment. Each has a time budget, so a slow or lying peer wastes only its own, whatever it
+ * answers. Not thread-safe.
  */
 final class PeerScheduler {
     /** What a request costs at least, so that prompt and useless answers use up a share too. */
@@ -24,7 +26,8 @@ final class PeerScheduler {
     private final LongSupplier clockNanos;
     private final long[] usedNanos = new long[Limits.MAX_MEMBER_COUNT];
     private final long[] limitNanos = new long[Limits.MAX_MEMBER_COUNT];
-    private List<Integer> peers = List.of();
+    private final SourceSelector sources = new SourceSelector(Limits.MAX_MEMBER_COUNT, new SplittableRandom(), _ -> 0);
+ private List<Integer> peers = List.of();
 
     PeerScheduler(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
@@ -44,9 +47,8 @@ final class PeerScheduler {
 
     /** Returns the next peer to ask, among those that are not {@code excluded} and have budget left. */
     Optional<Integer> selectPeer(MemberSet excluded) {
-        return peers.stream()
-                .filter(peer -> !excluded.contains(peer) && usedNanos[peer] < limitNanos[peer])
-                .min(Comparator.comparingLong(peer -> usedNanos[peer]));
+        MemberSet candidates = MemberSet.select(Limits.MAX_MEMBER_COUNT, peer -> peers.contains(peer) && !excluded.contains(peer) && usedNanos[peer] < limitNanos[peer]);
+ return candidates.isEmpty() ? Optional.empty() : Optional.of(sources.chooseSource(candidates, getTimeNanos() / 1_000_000));
     }
 
     /** Returns whether the budget of {@code peer} covers the time since {@code startNanos}. */
@@ -60,9 +62,11 @@ final class PeerScheduler {
         long surchargeNanos = Math.max(0, MIN_CHARGE.toNanos() - elapsedNanos);
         usedNanos[peer] += elapsedNanos + surchargeNanos;
         limitNanos[peer] += surchargeNanos;
+ sources.recordReply(peer, (elapsedNanos + surchargeNanos) / 1_000_000, MIN_BUDGET.toMillis(), getTimeNanos() / 1_000_000);
     }
 
     void clearUsage() {
         Arrays.fill(usedNanos, 0);
     }
 }
+
