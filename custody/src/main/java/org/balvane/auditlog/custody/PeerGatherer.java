@@ -1,23 +1,17 @@
 package org.balvane.auditlog.custody;
 
-import java.util.SplittableRandom;
-import org.balvane.auditlog.format.peers.SourceSelector;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import org.balvane.auditlog.format.Bytes;
@@ -25,6 +19,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.peers.SourceSelector;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,9 +38,9 @@ final class PeerGatherer {
     private static final Duration RESEND_DELAY = Duration.ofSeconds(2);
 
     /** What a bad or missing answer adds to a peer's delay. That halves in about three minutes. */
- private static final Duration FAILURE_DELAY = Duration.ofSeconds(3);
+    private static final Duration FAILURE_DELAY = Duration.ofSeconds(3);
 
- private final CustodyHost host;
+    private final CustodyHost host;
     private final Map<Long, Call> callsById = new ConcurrentHashMap<>();
 
     /** Each is used under its own lock. Rebuilding takes far longer than reading, so its delays are kept apart. */
@@ -125,7 +120,10 @@ final class PeerGatherer {
         Call call = new Call(ConcurrentHashMap.newKeySet(), new LinkedBlockingQueue<>());
         callsById.put(id, call);
         Round round = new Round(peers, call, createRequest.apply(id), receiver);
- try { return runner.run(round); } finally { round.closeRequests();
+        try {
+            return runner.run(round);
+        } finally {
+            round.closeRequests();
             callsById.remove(id);
         }
     }
@@ -155,7 +153,7 @@ final class PeerGatherer {
         private final Duration hedgeDelay;
         private final Receiver receiver;
         private final SourceSelector sources;
- private MemberSet unaskedPeers;
+        private MemberSet unaskedPeers;
 
         /** The request times of the peers whose answers have not been processed. */
         private final Map<Integer, Long> requestNanosByPeer = new HashMap<>();
@@ -164,8 +162,8 @@ final class PeerGatherer {
             this.call = call;
             this.request = CustodyMessage.CODEC.encode(request);
             boolean isRebuild = request instanceof CustodyMessage.GetRebuiltCells;
- hedgeDelay = isRebuild ? REBUILD_HEDGE_DELAY : HEDGE_DELAY;
- sources = isRebuild ? rebuildSources : readSources;
+            hedgeDelay = isRebuild ? REBUILD_HEDGE_DELAY : HEDGE_DELAY;
+            sources = isRebuild ? rebuildSources : readSources;
             this.receiver = receiver;
             unaskedPeers = peers;
         }
@@ -217,8 +215,11 @@ final class PeerGatherer {
             MemberSet peers = MemberSet.EMPTY;
             while (peers.size() < peerCount && !unaskedPeers.isEmpty()) {
                 int peer;
- synchronized (sources) { peer = sources.chooseSource(unaskedPeers, getTimeMillis()); sources.recordOpened(peer); }
- unaskedPeers = unaskedPeers.without(peer);
+                synchronized (sources) {
+                    peer = sources.chooseSource(unaskedPeers, getTimeMillis());
+                    sources.recordOpened(peer);
+                }
+                unaskedPeers = unaskedPeers.without(peer);
                 peers = peers.with(peer);
                 call.awaitedPeers().add(peer);
                 requestNanosByPeer.put(peer, System.nanoTime());
@@ -261,4 +262,3 @@ final class PeerGatherer {
         }
     }
 }
-

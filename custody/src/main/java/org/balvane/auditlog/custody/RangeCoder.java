@@ -38,6 +38,9 @@ final class RangeCoder {
     /** The state after the last range that was coded from the log. */
     private @Nullable LedgerState replayed;
 
+    /** Holds the last block that was read from the log. */
+    private byte[] blockBuffer = new byte[0];
+
     RangeCoder(LogHistory history, RangeStore store, PeerSource peers) {
         this.history = history;
         this.store = store;
@@ -172,7 +175,14 @@ final class RangeCoder {
     }
 
     private Block readOwnBlock(long height) throws InterruptedException {
-        return pace(history.readBlock(height));
+        return pace(history.readBlock(height, this::reserveBlockBuffer));
+    }
+
+    private byte[] reserveBlockBuffer(int length) {
+        if (blockBuffer.length < length) {
+            blockBuffer = new byte[length + length / 4];
+        }
+        return blockBuffer;
     }
 
     private Block pace(Block block) throws InterruptedException {

@@ -4,15 +4,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.HashBatch;
 import org.balvane.auditlog.format.coding.ReedSolomon;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.merkle.MemoryTree;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
-import org.balvane.auditlog.format.merkle.MerkleHashes;
 
 /** Codes a stream of content. It hashes every fragment and writes some, stripe by stripe, and holds one stripe in memory. Not thread-safe. */
 final class StripeEncoder {
@@ -22,6 +23,11 @@ final class StripeEncoder {
     private final ByteBuffer stripe;
     private final List<MerkleFrontier> fragmentTrees;
     private final List<List<Hash>> cellHashes;
+
+    /** Reused for each stripe. Each cell follows a zero byte, which makes it a Merkle leaf. */
+    private final byte[][] leaves;
+
+    private final byte[] leafHashes;
     private int contentLength;
 
     record Result(
@@ -34,6 +40,8 @@ final class StripeEncoder {
         cellHashes =
                 fragmentIndexes.stream().<List<Hash>>map(_ -> new ArrayList<>()).toList();
         stripe = ByteBuffer.allocate(code.getStripeBytes());
+        leaves = new byte[code.getFragmentCount()][1 + CodeParameters.CELL_BYTES];
+        leafHashes = new byte[leaves.length * Hash.LENGTH];
         fragmentTrees = new ArrayList<>(Collections.nCopies(code.getFragmentCount(), MerkleFrontier.EMPTY));
     }
 
@@ -63,11 +71,24 @@ final class StripeEncoder {
     }
 
     private void encodeStripe() throws IOException {
-        List<Bytes> cells = ReedSolomon.encode(
-                Bytes.wrap(stripe.array(), 0, stripe.position()), code.dataCount(), code.getFragmentCount());
-        for (int index = 0; index < cells.size(); index++) {
-            Bytes cell = cells.get(index);
-            Hash hash = MerkleHashes.hashLeaf(cell);
+        int cellLength = ReedSolomon.getChunkLength(stripe.position(), code.dataCount());
+        Arrays.fill(stripe.array(), stripe.position(), code.dataCount() * cellLength, (byte) 0);
+        Bytes[] cells = new Bytes[leaves.length];
+        for (int index = 0; index < cells.length; index++) {
+            cells[index] = Bytes.wrap(leaves[index], 1, cellLength);
+            if (index < code.dataCount()) {
+                System.arraycopy(stripe.array(), index * cellLength, leaves[index], 1, cellLength);
+            }
+        }
+        ReedSolomon.computeParity(cells, code.dataCount());
+        HashBatch batch = new HashBatch(cells.length, (long) cells.length * (1 + cellLength));
+        for (int index = 0; index < cells.length; index++) {
+            batch.addMessage(Bytes.wrap(leaves[index], 0, 1 + cellLength), leafHashes, index * Hash.LENGTH);
+        }
+        batch.flush();
+        for (int index = 0; index < cells.length; index++) {
+            Bytes cell = cells[index];
+            Hash hash = Hash.readFrom(leafHashes, index * Hash.LENGTH);
             fragmentTrees.set(index, fragmentTrees.get(index).append(hash.toBytes()));
             int ordinal = fragmentIndexes.indexOf(index);
             if (ordinal >= 0) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.history.Custody;
@@ -72,19 +71,23 @@ class AssistedRepairTest {
         Custody first = shard.getNode(1).store.getCatalog().read(0);
         int rebuiltLength = StripeRun.listLongest(first).getFirst().getFragmentLength();
         AtomicInteger lieCount = new AtomicInteger();
- AtomicInteger firstPeer = new AtomicInteger(-1);
+        AtomicInteger firstPeer = new AtomicInteger(-1);
         for (int liar = 1; liar < 16; liar++) {
             // Whichever peer is asked first lies.
             int peer = liar;
             shard.getNode(liar).lie = body -> {
-                if (body.length() != rebuiltLength || (firstPeer.compareAndExchange(-1, peer) != -1 && firstPeer.get() != peer)) { return body; } lieCount.incrementAndGet();
+                if (body.length() != rebuiltLength
+                        || (firstPeer.compareAndExchange(-1, peer) != -1 && firstPeer.get() != peer)) {
+                    return body;
+                }
+                lieCount.incrementAndGet();
                 return flipLastBit(body);
             };
         }
 
         repairFiles(wiped, 1);
         assertThat(wiped.receivedByteCount).hasValueGreaterThan(first.contentLength() / 2);
- assertThat(lieCount.getAndSet(0)).isPositive();
+        assertThat(lieCount.getAndSet(0)).isPositive();
         for (int repetition = 0; repetition < 20; repetition++) {
             wiped.coder.restoreFragment(first, shard.chain.getState());
         }

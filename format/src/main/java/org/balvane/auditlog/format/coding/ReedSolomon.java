@@ -38,12 +38,18 @@ public final class ReedSolomon {
         if (wholeLength < payload.length()) {
             copy(payload.slice(wholeLength, payload.length() - wholeLength), chunks[wholeCount]);
         }
+        computeParity(chunks, dataChunkCount);
+        return List.of(chunks);
+    }
+
+    /** Overwrites the chunks from {@code dataChunkCount} on with the parity of those before. All have one length. */
+    public static void computeParity(Bytes[] chunks, int dataChunkCount) {
+        checkCounts(dataChunkCount, chunks.length);
         interpolate(
                 Arrays.copyOf(INDEXES, dataChunkCount),
                 Arrays.copyOfRange(chunks, 0, dataChunkCount),
-                Arrays.copyOfRange(INDEXES, dataChunkCount, chunkCount),
-                Arrays.copyOfRange(chunks, dataChunkCount, chunkCount));
-        return List.of(chunks);
+                Arrays.copyOfRange(INDEXES, dataChunkCount, chunks.length),
+                Arrays.copyOfRange(chunks, dataChunkCount, chunks.length));
     }
 
     /**

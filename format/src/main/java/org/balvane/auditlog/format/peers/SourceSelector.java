@@ -11,9 +11,9 @@ public final class SourceSelector {
     private static final int HALF_LIFE_TIMEOUT_COUNT = 64;
 
     /** Shorter delays are noise, so open requests outweigh them. */
- private static final long JITTER_MILLIS = 20;
+    private static final long JITTER_MILLIS = 20;
 
- private final RandomGenerator random;
+    private final RandomGenerator random;
     private final IntToLongFunction roundTripMillis;
     private final int[] openCounts;
     private final double[] delayMillis;
@@ -34,8 +34,7 @@ public final class SourceSelector {
         int source = -1;
         double leastCost = Double.MAX_VALUE;
         for (int peer : candidates.toArray()) {
-            double replyMillis =
-                    getDelayMillis(peer, nowMillis) + roundTripMillis.applyAsLong(peer) + JITTER_MILLIS;
+            double replyMillis = getDelayMillis(peer, nowMillis) + roundTripMillis.applyAsLong(peer) + JITTER_MILLIS;
             double cost = replyMillis * (1 + openCounts[peer] + random.nextDouble());
             if (cost < leastCost) {
                 leastCost = cost;
