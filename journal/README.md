@@ -102,6 +102,8 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Attempts to break coded history](coded-history-attempts.md)
 - [A lookup reads what it returns](lookup-index.md)
 - [Retention is a policy, and fragments follow the voters](retention-and-holders.md)
+- [Fragments in a store, expired members, and repair by peers](fragment-stores.md)
+- [A lookup follows references](following-references.md)
 - [Copied and re-initialized data directories](copied-data-directories.md)
 
 ## Members and upgrades

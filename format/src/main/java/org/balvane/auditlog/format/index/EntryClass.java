@@ -12,7 +12,7 @@ import org.balvane.auditlog.format.Entry;
 public enum EntryClass {
     /** Only the content tells whom it concerns. */
     UNDECLARED,
-    /** A well-formed audit event that its writer has stored under the key of each of its patients, or a reference to an undeclared one. */
+    /** A well-formed audit event that its writer has stored under the key of each of its patients, whole or as a reference, or such a reference. */
     EVENT,
     /** No audit event, under a patient's key or in a gateway's access log, so it concerns no lookup of another key. */
     PATIENT_RECORD,
