@@ -68,6 +68,8 @@ class AssistedRepairTest {
     @Test
     void peersThatSentFalseCellsAreNotAskedToRebuildAgain() throws Exception {
         TestNode wiped = shard.wipeNode(0);
+        repairFiles(wiped, 1);
+        wiped.receivedByteCount.set(0);
         Custody first = shard.getNode(1).store.getCatalog().read(0);
         int rebuiltLength = StripeRun.listLongest(first).getFirst().getFragmentLength();
         AtomicInteger lieCount = new AtomicInteger();
@@ -85,10 +87,10 @@ class AssistedRepairTest {
             };
         }
 
-        repairFiles(wiped, 1);
+        wiped.coder.restoreFragment(first, shard.chain.getState());
         assertThat(wiped.receivedByteCount).hasValueGreaterThan(first.contentLength() / 2);
         assertThat(lieCount.getAndSet(0)).isPositive();
-        for (int repetition = 0; repetition < 20; repetition++) {
+        for (int repetition = 0; repetition < 40; repetition++) {
             wiped.coder.restoreFragment(first, shard.chain.getState());
         }
 

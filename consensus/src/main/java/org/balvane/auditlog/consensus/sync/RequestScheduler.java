@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.format.peers.SourceSelector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.peers.SourceSelector;
 
 /**
  * Decides when to request each missing item, and from which peer. First requests, retries and hedges share one window.
@@ -323,5 +323,3 @@ final class RequestScheduler<K> {
         return dueMillis <= now;
     }
 }
-
-

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.format.peers.SourceSelector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.balvane.auditlog.consensus.sync.DownloadModel.SentRequest;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.peers.SourceSelector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -396,5 +396,3 @@ class RequestSchedulerTest {
         return 35 + 0.7 * roundTripMillis + 2 * model.computeTransferMillis(BLOCK_BYTES);
     }
 }
-
-

@@ -1,16 +1,15 @@
 package org.balvane.auditlog.node.history;
 
-import java.util.SplittableRandom;
-import org.balvane.auditlog.format.peers.SourceSelector;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.peers.SourceSelector;
 
 /**
  * Chooses the peers that supply a segment. Each has a time budget, so a slow or lying peer wastes only its own, whatever it
@@ -27,7 +26,7 @@ final class PeerScheduler {
     private final long[] usedNanos = new long[Limits.MAX_MEMBER_COUNT];
     private final long[] limitNanos = new long[Limits.MAX_MEMBER_COUNT];
     private final SourceSelector sources = new SourceSelector(Limits.MAX_MEMBER_COUNT, new SplittableRandom(), _ -> 0);
- private List<Integer> peers = List.of();
+    private List<Integer> peers = List.of();
 
     PeerScheduler(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
@@ -47,8 +46,12 @@ final class PeerScheduler {
 
     /** Returns the next peer to ask, among those that are not {@code excluded} and have budget left. */
     Optional<Integer> selectPeer(MemberSet excluded) {
-        MemberSet candidates = MemberSet.select(Limits.MAX_MEMBER_COUNT, peer -> peers.contains(peer) && !excluded.contains(peer) && usedNanos[peer] < limitNanos[peer]);
- return candidates.isEmpty() ? Optional.empty() : Optional.of(sources.chooseSource(candidates, getTimeNanos() / 1_000_000));
+        MemberSet candidates = MemberSet.select(
+                Limits.MAX_MEMBER_COUNT,
+                peer -> peers.contains(peer) && !excluded.contains(peer) && usedNanos[peer] < limitNanos[peer]);
+        return candidates.isEmpty()
+                ? Optional.empty()
+                : Optional.of(sources.chooseSource(candidates, getTimeNanos() / 1_000_000));
     }
 
     /** Returns whether the budget of {@code peer} covers the time since {@code startNanos}. */
@@ -62,11 +65,11 @@ final class PeerScheduler {
         long surchargeNanos = Math.max(0, MIN_CHARGE.toNanos() - elapsedNanos);
         usedNanos[peer] += elapsedNanos + surchargeNanos;
         limitNanos[peer] += surchargeNanos;
- sources.recordReply(peer, (elapsedNanos + surchargeNanos) / 1_000_000, MIN_BUDGET.toMillis(), getTimeNanos() / 1_000_000);
+        sources.recordReply(
+                peer, (elapsedNanos + surchargeNanos) / 1_000_000, MIN_BUDGET.toMillis(), getTimeNanos() / 1_000_000);
     }
 
     void clearUsage() {
         Arrays.fill(usedNanos, 0);
     }
 }
-
