@@ -1,5 +1,7 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.format.LogSpan;
+
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +48,9 @@ public final class ReceiptVerifier implements AutoCloseable {
     private final ReceiptComparison comparison = new ReceiptComparison();
     private final NavigableMap<Integer, Long> receiptCountsByEpoch = new TreeMap<>();
 
-    /** Receives each verified checkpoint at least once, in file order. */
+    private long lostRangeCount;
+
+/** Receives each verified checkpoint at least once, in file order. */
     public interface CheckpointListener {
         void onCheckpoint(CertifiedCheckpoint certified, long lineNumber) throws IOException;
     }
@@ -118,9 +122,14 @@ public final class ReceiptVerifier implements AutoCloseable {
                 .sum();
     }
 
-    @Override
-    public void close() {
-        comparison.close();
+    /** Returns how many of the verified receipts are of entries in a coded range that a disaster recovery could not rebuild. */
+public long countReceiptsInLostRanges() {
+return lostRangeCount;
+}
+
+@Override
+public void close() {
+comparison.close();
     }
 
     /** Returns the configurations, with those that the verified files carried. */
@@ -137,6 +146,9 @@ public final class ReceiptVerifier implements AutoCloseable {
                         + " has forked: an earlier receipt, which is also valid, has " + conflict);
             }
             receiptCountsByEpoch.merge(claim.checkpoint().epoch(), 1L, Long::sum);
+for (LogSpan span : chain.listLostSpans(claim.checkpoint().origin().shard())) {
+lostRangeCount += claim.index() >= span.firstIndex() && claim.index() < span.endIndex() ? 1 : 0;
+}
         }
     }
 

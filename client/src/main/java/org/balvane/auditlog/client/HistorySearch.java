@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import java.util.stream.Collectors;
+
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,8 @@ final class HistorySearch {
         if (untriedMembers.size() <= shard.getFaultLimit()) {
             throw new PrunedException("no node of shard " + shard.getShard() + " serves that part of the log"
                     + (untriedMembers.size() == 0 ? "" : ", though members " + untriedMembers + " gave no valid answer")
-                    + " (" + firstRefusal + ")");
+                    + " (" + firstRefusal + ")"
++ shard.getVerified().getConfigurations().listLostSpans(shard.getShard()).stream().map(span -> "; a disaster recovery could not rebuild " + span).collect(Collectors.joining()));
         }
     }
 }
