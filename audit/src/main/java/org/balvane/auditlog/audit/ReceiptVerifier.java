@@ -1,7 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.format.LogSpan;
-
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +23,7 @@ import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -50,7 +49,7 @@ public final class ReceiptVerifier implements AutoCloseable {
 
     private long lostRangeCount;
 
-/** Receives each verified checkpoint at least once, in file order. */
+    /** Receives each verified checkpoint at least once, in file order. */
     public interface CheckpointListener {
         void onCheckpoint(CertifiedCheckpoint certified, long lineNumber) throws IOException;
     }
@@ -123,13 +122,13 @@ public final class ReceiptVerifier implements AutoCloseable {
     }
 
     /** Returns how many of the verified receipts are of entries in a coded range that a disaster recovery could not rebuild. */
-public long countReceiptsInLostRanges() {
-return lostRangeCount;
-}
+    public long countReceiptsInLostRanges() {
+        return lostRangeCount;
+    }
 
-@Override
-public void close() {
-comparison.close();
+    @Override
+    public void close() {
+        comparison.close();
     }
 
     /** Returns the configurations, with those that the verified files carried. */
@@ -146,9 +145,9 @@ comparison.close();
                         + " has forked: an earlier receipt, which is also valid, has " + conflict);
             }
             receiptCountsByEpoch.merge(claim.checkpoint().epoch(), 1L, Long::sum);
-for (LogSpan span : chain.listLostSpans(claim.checkpoint().origin().shard())) {
-lostRangeCount += claim.index() >= span.firstIndex() && claim.index() < span.endIndex() ? 1 : 0;
-}
+            for (LogSpan span : chain.listLostSpans(claim.checkpoint().origin().shard())) {
+                lostRangeCount += claim.index() >= span.firstIndex() && claim.index() < span.endIndex() ? 1 : 0;
+            }
         }
     }
 

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.client;
 
 import java.util.stream.Collectors;
-
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,9 @@ final class HistorySearch {
             throw new PrunedException("no node of shard " + shard.getShard() + " serves that part of the log"
                     + (untriedMembers.size() == 0 ? "" : ", though members " + untriedMembers + " gave no valid answer")
                     + " (" + firstRefusal + ")"
-+ shard.getVerified().getConfigurations().listLostSpans(shard.getShard()).stream().map(span -> "; a disaster recovery could not rebuild " + span).collect(Collectors.joining()));
+                    + shard.getVerified().getConfigurations().listLostSpans(shard.getShard()).stream()
+                            .map(span -> "; a disaster recovery could not rebuild " + span)
+                            .collect(Collectors.joining()));
         }
     }
 }

@@ -52,11 +52,12 @@ public final class VerifyCommand {
             if (endedCount > 0) {
                 output.println(endedCount + " of them are of an ended epoch: signed, not confirmed against the log."
                         + " 'verify log --receipts' confirms them");
-}
-if (verifier.countReceiptsInLostRanges() > 0) {
-output.println("LOST: " + verifier.countReceiptsInLostRanges() + " of them are in ranges that a disaster recovery could not rebuild, which 'status' lists."
-+ " Unless an archive has those entries, append them again");
-}
+            }
+            if (verifier.countReceiptsInLostRanges() > 0) {
+                output.println("LOST: " + verifier.countReceiptsInLostRanges()
+                        + " of them are in ranges that a disaster recovery could not rebuild, which 'status' lists."
+                        + " Unless an archive has those entries, append them again");
+            }
         }
     }
 

@@ -39,7 +39,9 @@ final class Liar {
     final int self;
     final int memberCount;
     final Origin origin;
-    final MemberSet others;
+    /** It grows with the members that the replica addresses, since a real process starts with those of genesis. */
+    MemberSet others;
+
     final Signer adminKey;
     final RandomGenerator random;
 
@@ -205,6 +207,13 @@ final class Liar {
         return Bytes.wrap(copy);
     }
 
+    void addPeers(MemberSet members) {
+        if (!members.without(self).subtract(others).isEmpty()) {
+            others = others.union(members).without(self);
+            setConspiracy(conspiracy);
+        }
+    }
+
     void observeOutgoing(Message message) {
         if (message instanceof Status sent) {
             status = sent;
@@ -229,7 +238,8 @@ final class Liar {
         SignedHeader signed = findHeader(message);
         if (signed != null
                 && signed.header().term() == status.term()
-                && signed.header().leader() < memberCount) {
+                && (signed.header().leader() == self
+                        || others.contains(signed.header().leader()))) {
             newestHeader = signed.header();
         }
     }

@@ -71,6 +71,7 @@ public final class LyingHost extends ForwardingHost {
 
     @Override
     public void send(MemberSet recipients, Message message) {
+        liar.addPeers(recipients);
         liar.observeOutgoing(message);
         outlet.send(recipients, message);
     }

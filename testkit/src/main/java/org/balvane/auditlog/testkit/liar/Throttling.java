@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.liar;
 import java.util.Arrays;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Limits;
 
 /** See {@link Lie#THROTTLE}. */
 final class Throttling implements Behavior {
@@ -13,7 +14,7 @@ final class Throttling implements Behavior {
 
     Throttling(Liar liar) {
         this.liar = liar;
-        debtBytes = new long[liar.memberCount];
+        debtBytes = new long[Limits.MAX_MEMBER_COUNT];
     }
 
     @Override

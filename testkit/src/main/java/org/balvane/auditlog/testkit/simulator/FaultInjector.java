@@ -25,7 +25,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.liar.RandomChoices;
 
-/** Injects random faults into one shard, and keeps liars plus rolled-back members within the fault limit. */
+/** Injects random faults into one shard, and keeps liars plus rolled-back members within the fault limit of every epoch. */
 final class FaultInjector {
     enum Fault {
         CRASH,
@@ -104,6 +104,11 @@ final class FaultInjector {
             promoteLiar(settings.memberCount);
         }
         scheduleFault();
+    }
+
+    /** Returns the liars, and the members that still count as rolled back. */
+    MemberSet getFaultyMembers() {
+        return settings.liars.union(MemberSet.select(settings.memberCount, recoveryTerms::containsKey));
     }
 
     void stop() {
@@ -257,10 +262,10 @@ final class FaultInjector {
 
     private void rollBack(int member, Runnable replaceDisk) {
         releaseRecoveredMembers();
-        long faultyCount = IntStream.range(0, settings.memberCount)
-                .filter(any -> any == member || settings.liars.contains(any) || recoveryTerms.containsKey(any))
-                .count();
-        if (faultyCount <= settings.getFaultLimit()) {
+        MemberSet faulty = getFaultyMembers().with(member);
+        Consortium consortium = shard.getSimulation().getConsortium();
+        if (IntStream.rangeClosed(0, consortium.getNewest().getEpoch())
+                .allMatch(epoch -> Settings.isWithinFaultLimit(faulty, consortium.getVoters(epoch)))) {
             recoveryTerms.put(member, Long.MAX_VALUE);
             replaceDisk.run();
             undoLater(() -> shard.start(member));

@@ -69,10 +69,14 @@ public final class RandomRun {
         Settings settings = drawSettings(
                 seed, memberCount == 0 ? RandomChoices.choose(random, List.of(5, 7, 7, 10)) : memberCount, shardCount);
         settings.genesisMemberCount = settings.memberCount < 10 ? 4 : random.nextInt(4, settings.memberCount);
-        settings.liars = RandomChoices.chooseMembers(
-                random,
-                MemberSet.ofAll(settings.genesisMemberCount),
-                Math.min(settings.liars.size(), settings.getFaultLimit()));
+        MemberSet founders = MemberSet.ofAll(settings.genesisMemberCount);
+        int liarCount = settings.liars.size();
+        // The other liars join later, and any may replace one that leaves.
+        settings.liars = RandomChoices.chooseMembers(random, founders, Math.min(liarCount, settings.getFaultLimit()))
+                .union(RandomChoices.chooseMembers(
+                        random,
+                        MemberSet.ofAll(settings.memberCount).subtract(founders),
+                        random.nextInt(liarCount + 1)));
         settings.upgradeFrom(LedgerVersion.NEWEST);
         return settings;
     }
@@ -83,7 +87,7 @@ public final class RandomRun {
         RandomGenerator random = simulation.getRandom();
         List<FaultInjector> injectors =
                 simulation.getShards().stream().map(FaultInjector::new).toList();
-        VoterChanger changer = new VoterChanger(simulation);
+        VoterChanger changer = new VoterChanger(simulation, injectors);
         boolean changesVoters = settings.genesisMemberCount < settings.memberCount;
         simulation.runFor(random.nextInt(2000, changesVoters || random.nextInt(20) == 0 ? 40_000 : 8000));
         changer.stop();

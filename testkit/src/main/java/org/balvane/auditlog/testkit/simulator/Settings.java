@@ -95,6 +95,11 @@ public final class Settings {
         return 2 * voters.size() / 3 + 1;
     }
 
+    /** Returns whether at most f of {@code voters} are {@code faulty}. */
+    static boolean isWithinFaultLimit(MemberSet faulty, MemberSet voters) {
+        return faulty.intersect(voters).size() <= (voters.size() - 1) / 3;
+    }
+
     /** Returns q of genesis. */
     public int getQuorum() {
         return computeQuorum(MemberSet.ofAll(genesisMemberCount));

@@ -1,21 +1,25 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.RandomChoices;
 
-/** Adds and retires random members. It keeps the members of producers, and as many voters as at genesis, so that f never falls. */
+/** Adds and retires random members. It keeps the members of producers, and each epoch within its own fault limit. */
 final class VoterChanger {
     private static final int MAX_GAP_MILLIS = 3000;
 
     private final Simulation simulation;
+    private final List<FaultInjector> injectors;
     private final Settings settings;
     private final RandomGenerator random;
     private MemberSet producingMembers = MemberSet.EMPTY;
     private boolean isStopped;
 
-    VoterChanger(Simulation simulation) {
+    VoterChanger(Simulation simulation, List<FaultInjector> injectors) {
         this.simulation = simulation;
+        this.injectors = injectors;
         settings = simulation.getSettings();
         random = simulation.getRandom();
         for (SimulatedShard shard : simulation.getShards()) {
@@ -48,14 +52,15 @@ final class VoterChanger {
             return;
         }
         MemberSet voters = simulation.getConsortium().getVoters(epoch);
-        // A liar as a newcomer could stay away, and so delay the change for days.
-        MemberSet outsiders =
-                MemberSet.ofAll(settings.memberCount).subtract(voters).subtract(settings.liars);
+
+        MemberSet outsiders = MemberSet.ofAll(settings.memberCount).subtract(voters);
         for (int attempt = 0; attempt < 20; attempt++) {
             MemberSet continuing = voters.subtract(chooseSubset(voters.subtract(producingMembers)));
             MemberSet next = continuing.union(chooseSubset(outsiders));
             if (!next.equals(voters)
-                    && next.size() >= settings.genesisMemberCount
+                    && next.size() >= Limits.MIN_MEMBER_COUNT
+                    && injectors.stream()
+                            .allMatch(injector -> Settings.isWithinFaultLimit(injector.getFaultyMembers(), next))
                     && continuing.size() >= Settings.computeQuorum(next)) {
                 simulation.changeVoters(next);
                 return;

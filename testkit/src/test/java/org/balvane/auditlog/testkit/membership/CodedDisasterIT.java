@@ -94,7 +94,14 @@ class CodedDisasterIT {
                         .output())
                 .hasLineCount(BATCH_ENTRY_COUNT);
         assertThat(readLog().expectExitCode(2).errors()).contains("could not rebuild heights 1 to");
-assertThat(runSuccessfully("verify", "receipts", "--genesis", path.getGenesisFile(), directory.resolve("old.jsonl"), directory.resolve("new.jsonl"))).contains("LOST: " + BATCH_ENTRY_COUNT + " of them");
+        assertThat(runSuccessfully(
+                        "verify",
+                        "receipts",
+                        "--genesis",
+                        path.getGenesisFile(),
+                        directory.resolve("old.jsonl"),
+                        directory.resolve("new.jsonl")))
+                .contains("LOST: " + BATCH_ENTRY_COUNT + " of them");
         cluster = LocalCluster.open(path.path(), LaunchHooks.NONE);
         cluster.stop(cluster.getNodes());
         assertThat(Auditlog.run(

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.balvane.auditlog.checker.verdict.ClusterCheck;
 import org.balvane.auditlog.checker.verdict.MemberReport;
 import org.balvane.auditlog.history.Event;
@@ -49,7 +50,9 @@ public final class CheckerMain {
                 description = "The random plan adds the last hosts' members, and removes as many.")
         boolean changesMembers;
 
-        @Option(names = "--coded", description = "The random plan codes the history.")
+        @Option(
+                names = "--coded",
+                description = "Code the history. With --plan, member 0 submits the policy at the start.")
         boolean codesHistory;
 
         @Option(
@@ -80,6 +83,12 @@ public final class CheckerMain {
                     ? Step.readPlan(planFile)
                     : new PlanGenerator(hosts.size(), changesMembers, seed)
                             .generatePlan(faultSeconds, oldRoot != null, codesHistory);
+            if (planFile != null && codesHistory) {
+                plan = Stream.concat(
+                                Stream.of(new Step(0, Step.Action.CODE_HISTORY, "0", PlanGenerator.FULL_COPY_SECONDS)),
+                                plan.stream())
+                        .toList();
+            }
             RunDirectory.Settings settings = new RunDirectory.Settings(
                     hosts,
                     shardCount,

@@ -216,6 +216,7 @@ public final class MemberRunner {
                 planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
             }
             case END -> {
+                awaitLastEpoch();
                 hasLoadEnded = true;
                 workload.stop();
             }
@@ -343,6 +344,19 @@ public final class MemberRunner {
         faults.recordDefect("no receipt and read within " + WAIT_TIMEOUT_MILLIS + " ms");
     }
 
+    /** A change can take longer than the plan expects, and must still happen under load. */
+    private void awaitLastEpoch() throws IOException, InterruptedException {
+        long startMillis = System.currentTimeMillis();
+        long endMillis = startMillis;
+        do {
+            pollProcesses();
+            if (!epochs.getLeavers().contains(host.member()) && fetchLowestEpoch() < epochs.getLastEpoch()) {
+                endMillis = System.currentTimeMillis() + IDLE_TIME.toMillis();
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        } while (System.currentTimeMillis() <= Math.min(endMillis, startMillis + WAIT_TIMEOUT_MILLIS));
+    }
+
     /** Waits until each node holds all that its shard has certified since the load ended. */
     private void awaitCatchUp() throws IOException, InterruptedException {
         long deadlineMillis = System.currentTimeMillis() + WAIT_TIMEOUT_MILLIS;
@@ -350,6 +364,7 @@ public final class MemberRunner {
         while (!matchesAllNodes(metrics -> isReady(metrics)
                 && metrics.getOrDefault("auditlog_epoch", 0.0) == epochs.getLastEpoch()
                 && metrics.getOrDefault("auditlog_missing_fragments", 0.0) == 0
+                && (!epochs.codesHistory() || metrics.getOrDefault("auditlog_coded_size", 0.0) > 0)
                 && metrics.getOrDefault("auditlog_missing_blocks", 1.0) == 0
                 && metrics.getOrDefault("auditlog_checkpoint_age_seconds", 1.0) < 1
                 && metrics.getOrDefault("auditlog_certified_height", 0.0)
@@ -365,9 +380,7 @@ public final class MemberRunner {
 
     /** The checker reads segments, so each node rebuilds all coded ranges from its peers' fragments. */
     private void rebuildFullCopies() throws IOException, InterruptedException {
-        if (!matchesAllNodes(metrics -> metrics.getOrDefault("auditlog_coded_size", 0.0) > 0)) {
-            faults.recordDefect("no entry was coded");
-        }
+
         // A member that has awaited answers ends its load later, and must not see this restart as a fault.
         for (double size = -1; size != fetchTreeSize(); Thread.sleep(IDLE_TIME)) {
             size = fetchTreeSize();

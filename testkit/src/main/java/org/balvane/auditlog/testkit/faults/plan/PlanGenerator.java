@@ -19,7 +19,7 @@ import org.balvane.auditlog.testkit.liar.Lie;
 public final class PlanGenerator {
     private static final double WARM_UP_SECONDS = 12;
     private static final double EQUIVOCATION_SECONDS = 16;
-    private static final String FULL_COPY_SECONDS = "5";
+    static final String FULL_COPY_SECONDS = "5";
     /** Longer than the limit of P8, so that a shard that does not resume is noticed. */
     private static final double QUIET_SECONDS = 13;
 

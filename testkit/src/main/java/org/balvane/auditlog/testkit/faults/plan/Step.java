@@ -70,7 +70,7 @@ public record Step(double seconds, Action action, String members, String argumen
         CONSENT,
         /** Delays the member's later steps until its workload gets a receipt and a read. */
         AWAIT_ANSWERS,
-        /** Ends the load. The last step of a plan, after every fault is undone. */
+        /** Ends the load, once every configuration is active. The last step of a plan, after every fault is undone. */
         END
     }
 

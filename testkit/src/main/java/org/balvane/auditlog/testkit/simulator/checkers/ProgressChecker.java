@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.simulator.Consortium;
 import org.balvane.auditlog.testkit.simulator.Property;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedProducer;
@@ -44,14 +45,14 @@ final class ProgressChecker extends Checker {
                     producer.hasReceiptSince(shard.getLastChangeMillis()),
                     () -> "producer " + producer.getId() + " has no new receipt");
         }
-        int epoch = shard.getSimulation().getConsortium().getNewest().getEpoch();
+        int epoch = findExpectedEpoch();
         boolean startsReads = shard.getTimeMillis() >= nextReadMillis;
         if (startsReads) {
             nextReadMillis = shard.getTimeMillis() + READ_RETRY_MILLIS;
         }
         for (SimulatedNode node : shard.getHonestNodes()) {
             BlockHeader header = node.getCheckpointedHeader();
-            boolean caughtUp = header.height() > heightAtLastChange && header.epoch() == epoch;
+            boolean caughtUp = header.height() > heightAtLastChange && header.epoch() >= epoch;
             expect(
                     unmet,
                     caughtUp,
@@ -63,5 +64,20 @@ final class ProgressChecker extends Checker {
                 shard.getWorkload().read(node, result -> {});
             }
         }
+    }
+
+    /** A newcomer that lies can stay away, which delays its epoch for days. */
+    private int findExpectedEpoch() {
+        Consortium consortium = shard.getSimulation().getConsortium();
+        int epoch = shard.getEpoch();
+        while (epoch < consortium.getNewest().getEpoch()
+                && consortium
+                        .getVoters(epoch + 1)
+                        .subtract(consortium.getVoters(epoch))
+                        .intersect(settings.liars)
+                        .isEmpty()) {
+            epoch++;
+        }
+        return epoch;
     }
 }
