@@ -181,17 +181,23 @@ final class AppendPipeline {
     }
 
     private void flushInbox() {
-        nextFlushNanos = System.nanoTime()
-                + Math.clamp(
-                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis()) / TARGET_OUTSTANDING_BUNDLE_COUNT,
-                        MIN_BUNDLE_INTERVAL_NANOS,
-                        MAX_BUNDLE_INTERVAL_NANOS);
-        flushScheduled.set(false);
         if (isStopped()) {
             return;
         }
-        for (PendingEntry pending = inbox.poll(); pending != null; pending = inbox.poll()) {
-            unsigned.addLast(pending);
+        long intervalNanos = Math.clamp(
+                TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis()) / TARGET_OUTSTANDING_BUNDLE_COUNT,
+                MIN_BUNDLE_INTERVAL_NANOS,
+                MAX_BUNDLE_INTERVAL_NANOS);
+        int entryCount = drainInbox();
+        if (entryCount > 0) {
+            nextFlushNanos = System.nanoTime() + intervalNanos;
+        }
+        if (entryCount > 1) {
+            // More will come, and the caller that scheduled the next flush would wake this thread once more.
+            shard.scheduleNanos(intervalNanos, this::flushInbox);
+        } else {
+            flushScheduled.set(false);
+            var _ = drainInbox();
         }
         link.probeHome();
         sendBundles();
@@ -199,6 +205,15 @@ final class AppendPipeline {
             ticking = true;
             shard.schedule(TICK_MILLIS, this::checkTimers);
         }
+    }
+
+    /** Returns the number of entries that it has moved. */
+    private int drainInbox() {
+        int previousCount = unsigned.size();
+        for (PendingEntry pending = inbox.poll(); pending != null; pending = inbox.poll()) {
+            unsigned.addLast(pending);
+        }
+        return unsigned.size() - previousCount;
     }
 
     private boolean isIdle() {

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,10 @@ record Reply(HttpResponseStatus status, HttpHeaders headers, Body body, boolean 
     static final String JSON = "application/json";
     static final String NDJSON = "application/x-ndjson";
 
+    // The encoder copies an AsciiString whole, and a String by characters.
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
     interface Body {
         void writeTo(OutputStream output) throws IOException;
     }
@@ -28,7 +33,7 @@ record Reply(HttpResponseStatus status, HttpHeaders headers, Body body, boolean 
                 new DefaultHttpHeaders()
                         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                        .set("x-content-type-options", "nosniff"),
+                        .set(CONTENT_TYPE_OPTIONS, NO_SNIFF),
                 body,
                 false);
     }
