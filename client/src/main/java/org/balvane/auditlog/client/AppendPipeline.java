@@ -74,7 +74,7 @@ final class AppendPipeline {
     private final Hedger hedger;
     private final LagDetector lagDetector;
     private final LossDetector lossDetector;
-    private final WarmupQuery warmup;
+    private final NodeLoadQuery loadQuery;
     private @Nullable SignedSequence sequence;
     private @Nullable CompletableFuture<ProducerState> stateQuery;
     private MemberSet rejectingMembers = MemberSet.EMPTY;
@@ -105,7 +105,7 @@ final class AppendPipeline {
         this.link = new AppendLink(shard, this::resendAll, this::handleMessage);
         this.stallDetector = new StallDetector(shard, link);
         this.hedger = new Hedger(shard, link, window);
-        this.warmup = new WarmupQuery(shard);
+        this.loadQuery = new NodeLoadQuery(shard, hedger::leaveSlowUplink);
         this.lagDetector = new LagDetector(shard, link);
         this.lossDetector = new LossDetector(shard, producer);
         if (start != null) {
@@ -161,7 +161,7 @@ final class AppendPipeline {
     }
 
     boolean isWarmingUp() {
-        return warmup.isWarmingUp();
+        return loadQuery.isWarmingUp();
     }
 
     long getSignedBytes() {
@@ -471,7 +471,7 @@ final class AppendPipeline {
             });
         }
         lagDetector.checkLag(window.getWaitedMillis());
-        warmup.queryNode(
+        loadQuery.queryNode(
                 link.getConnection(),
                 window.getWaitedMillis() + (unsigned.isEmpty() ? 0 : now - unsigned.getFirst().createdMillis));
         if (findStall() != null) {

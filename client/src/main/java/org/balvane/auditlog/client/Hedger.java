@@ -58,6 +58,14 @@ final class Hedger {
         budget.recordSaved(byteCount);
     }
 
+    /** Hedges if {@code node} is still the active one. The producer may share its slow link, so the budget applies. */
+    void leaveSlowUplink(NodeConnection node) {
+        if (node.equals(link.getConnection()) && link.findStandby() != null && budget.allowsHedge(getResentBytes())) {
+            recordHedge();
+            leaveNode(NodeSelector.Failure.STALLED, node, "has a slow uplink");
+        }
+    }
+
     /** Watches the window until it is empty. */
     void startTimer() {
         if (!isTimerRunning) {
@@ -103,8 +111,7 @@ final class Hedger {
             // It would refuse the next bundle, but a late window sends none.
             leaveNode(NodeSelector.Failure.UNREACHABLE, active, "is unavailable");
         } else if (ownProbe != null && otherProbe != null && isStandbyBetter(ownProbe, otherProbe)) {
-            budget.recordHedge(getResentBytes());
-            shard.recordHedge();
+            recordHedge();
             leaveNode(
                     NodeSelector.Failure.PAUSED,
                     active,
@@ -117,6 +124,11 @@ final class Hedger {
             activeProbe = Probe.sendNext(active, ownProbe);
             standbyProbe = standby == null ? null : Probe.sendNext(standby, otherProbe);
         }
+    }
+
+    private void recordHedge() {
+        budget.recordHedge(getResentBytes());
+        shard.recordHedge();
     }
 
     private void leaveNode(NodeSelector.Failure failure, NodeConnection active, String state) {

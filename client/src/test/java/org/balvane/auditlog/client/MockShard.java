@@ -345,7 +345,7 @@ final class MockShard implements AutoCloseable {
             case Request.GetHeaders(long firstHeight) ->
                 List.of(new Response.TimeBoundary(new CertifiedRange(
                         List.of(), certify(headers.get((int) Math.min(firstHeight, headers.size()) - 1)))));
-            case Request.GetWarmup _ -> List.of(new Response.Warmup(0));
+            case Request.GetLoad _ -> List.of(new Response.NodeLoad(0, false));
             case Request.GetHistoryStatus _ -> List.of(Response.HistoryStatus.COMPLETE);
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(

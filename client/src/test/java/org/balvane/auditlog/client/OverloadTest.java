@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Limits;
@@ -56,7 +57,7 @@ final class OverloadTest extends ClientTestBase {
 
     @Test
     void coldNodeCausesNoRefusal() throws Exception {
-        setLie(0, Response.Warmup.class, _ -> new Response.Warmup(Response.Warmup.MAX_MILLIS));
+        setLie(0, Response.NodeLoad.class, _ -> new Response.NodeLoad(Response.NodeLoad.MAX_WARMUP_MILLIS, false));
         overloadShard(Duration.ZERO, ENTRY_COUNT).forEach(CompletableFuture::join);
         assertThat(listSavedNumbers()).hasSize(ENTRY_COUNT);
     }
@@ -76,6 +77,20 @@ final class OverloadTest extends ClientTestBase {
                 0,
                 NodeStatus.class,
                 status -> previous.compareAndSet(null, status) ? status : previous.getAndSet(status));
+        appendUntilHomeIsLeft();
+        assertThat(client.getHedgeCount()).isZero();
+    }
+
+    @Test
+    void nodeWhoseUplinkBecomesSlowIsLeft() throws Exception {
+        AtomicInteger answerCount = new AtomicInteger();
+        setLie(0, Response.NodeLoad.class, _ -> new Response.NodeLoad(0, answerCount.incrementAndGet() > 1));
+        appendUntilHomeIsLeft();
+        assertThat(client.getHedgeCount()).isPositive();
+    }
+
+    /** Receipts are late, but too frequent for a stall. */
+    private void appendUntilHomeIsLeft() throws Exception {
         shard.receiptDelayMillis = 1000;
         int[] entryCount = {0};
         TestNetwork.waitUntil("another node gets a bundle", () -> {
@@ -84,7 +99,6 @@ final class OverloadTest extends ClientTestBase {
             return shard.appendTargets.stream().anyMatch(member -> member != 0);
         });
         client.append(createEntry(entryCount[0] + " ")).get();
-        assertThat(client.getHedgeCount()).isZero();
         assertThat(listSavedNumbers())
                 .isEqualTo(IntStream.rangeClosed(0, entryCount[0]).boxed().toList());
     }

@@ -30,6 +30,7 @@ import org.balvane.auditlog.consensus.mempool.Forwarder;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.mempool.MemberShares;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
+import org.balvane.auditlog.consensus.message.Priority;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
@@ -564,6 +565,12 @@ public final class Replica {
     /** Returns whether blocks are so slow that other work should yield processor time and bandwidth. */
     public boolean isCongested() {
         return uplink.isSaturated() || window.isSaturated();
+    }
+
+    /** Returns whether another home node would forward bundles faster: they queue here, for a link with under half of the peers' rate. */
+    public boolean hasSlowUplink() {
+        return uplink.getBacklogMillis(Priority.FORWARD) > Context.TICK_MILLIS
+                && 2 * uplink.getRate() < estimator.getPeerRate();
     }
 
     public ReplicaStatus getStatus() {

@@ -298,7 +298,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.SubmitRevocation(ClientRevocation revocation) ->
                 revocations.submitRevocation(session, requestId, revocation);
-            case Request.GetWarmup _ -> session.respond(requestId, warmup.getWarmup());
+            case Request.GetLoad _ ->
+ session.respond(requestId, new Response.NodeLoad(warmup.getRemainingMillis(), replica.hasSlowUplink()));
             case Request.GetCustodyStatus _ -> session.respond(requestId, replica.getCustodyStatus());
             case Request.GetVoteDelays _ -> session.respond(requestId, replica.getVoteDelays());
             case Request.GetRelease _ -> session.respond(requestId, upgrades.getReleaseStatus());

@@ -81,6 +81,11 @@ public final class ReplicaAdapter implements ServedReplica {
     }
 
     @Override
+    public boolean hasSlowUplink() {
+        return replica.hasSlowUplink();
+    }
+
+    @Override
     public boolean isCongested() {
         return replica.isCongested();
     }

@@ -31,6 +31,8 @@ public interface ServedReplica {
 
     boolean isCongested();
 
+    boolean hasSlowUplink();
+
     /** Returns null if the replica takes {@code bundle}, which the caller has verified. */
     @Nullable
     RefusalReason submitBundle(ClientCertificate certificate, Bundle bundle);

@@ -7,7 +7,7 @@ final class WarmupMeter {
     /** A longer interval between two checkpoints with entries counts as this, since the node was idle or stalled. */
     private static final long MAX_STEP_MILLIS = 500;
 
-    private long remainingMillis = Response.Warmup.MAX_MILLIS;
+    private long remainingMillis = Response.NodeLoad.MAX_WARMUP_MILLIS;
     private long lastMillis;
     private long lastTreeSize = -1;
 
@@ -20,7 +20,7 @@ final class WarmupMeter {
         }
     }
 
-    Response.Warmup getWarmup() {
-        return new Response.Warmup((int) remainingMillis);
+    int getRemainingMillis() {
+        return (int) remainingMillis;
     }
 }

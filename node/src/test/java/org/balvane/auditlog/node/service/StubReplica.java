@@ -54,6 +54,11 @@ final class StubReplica implements ServedReplica {
     }
 
     @Override
+    public boolean hasSlowUplink() {
+        return false;
+    }
+
+    @Override
     public boolean isCongested() {
         return congested;
     }

@@ -13,16 +13,16 @@ final class WarmupMeterTest {
         for (; nowMillis < 3_600_000; nowMillis += 500) {
             meter.recordCheckpoint(nowMillis, 7);
         }
-        assertThat(meter.getWarmup().remainingMillis()).isEqualTo(Response.Warmup.MAX_MILLIS);
+        assertThat(meter.getRemainingMillis()).isEqualTo(Response.NodeLoad.MAX_WARMUP_MILLIS);
 
         for (int treeSize = 8; treeSize <= 108; treeSize++, nowMillis += 100) {
             meter.recordCheckpoint(nowMillis, treeSize);
         }
-        assertThat(meter.getWarmup().remainingMillis()).isEqualTo(Response.Warmup.MAX_MILLIS - 10_500);
+        assertThat(meter.getRemainingMillis()).isEqualTo(Response.NodeLoad.MAX_WARMUP_MILLIS - 10_500);
 
         for (int treeSize = 200; treeSize < 400; treeSize++, nowMillis += 100) {
             meter.recordCheckpoint(nowMillis, treeSize);
         }
-        assertThat(meter.getWarmup().remainingMillis()).isZero();
+        assertThat(meter.getRemainingMillis()).isZero();
     }
 }

@@ -74,7 +74,7 @@ public sealed interface Request extends Encodable {
                     41,
                     GetCeremonyFile.class,
                     decoder -> new GetCeremonyFile(decoder.readEnum(CeremonyFile.Step.class)))
-            .register(55, GetWarmup.class, decoder -> new GetWarmup())
+            .register(55, GetLoad.class, decoder -> new GetLoad())
             .register(25, GetCustodyStatus.class, decoder -> new GetCustodyStatus())
             .register(63, GetVoteDelays.class, decoder -> new GetVoteDelays());
 
@@ -272,8 +272,8 @@ public sealed interface Request extends Encodable {
         }
     }
 
-    /** Asks for a {@link Response.Warmup}. */
-    record GetWarmup() implements Request {
+    /** Asks for a {@link Response.NodeLoad}. */
+    record GetLoad() implements Request {
         @Override
         public void writeTo(Encoder encoder) {}
     }

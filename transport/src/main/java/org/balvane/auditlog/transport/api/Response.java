@@ -22,7 +22,7 @@ public sealed interface Response extends Encodable
         permits IndexResponse,
                 Response.Accepted,
                 Response.Refusal,
-                Response.Warmup,
+                Response.NodeLoad,
                 Response.NewConfiguration,
                 Response.Receipts,
                 Response.Conflict,
@@ -81,7 +81,7 @@ public sealed interface Response extends Encodable
             .register(46, IndexResponse.Hashes.class, IndexResponse.Hashes::readFrom)
             .register(47, IndexResponse.Proofs.class, IndexResponse.Proofs::readFrom)
             .register(40, CeremonyFile.class, CeremonyFile::readFrom)
-            .register(55, Warmup.class, decoder -> new Warmup(decoder.readU16()))
+            .register(55, NodeLoad.class, decoder -> new NodeLoad(decoder.readU16(), decoder.readBoolean()))
             .register(20, CustodyStatus.class, CustodyStatus::readFrom)
             .register(63, VoteDelays.class, VoteDelays::readFrom)
             .register(18, ReleaseStatus.class, ReleaseStatus::readFrom)
@@ -107,17 +107,22 @@ public sealed interface Response extends Encodable
         public void writeTo(Encoder encoder) {}
     }
 
-    /** How much more load the node needs after its start to reach its usual speed. */
-    record Warmup(int remainingMillis) implements Response {
-        public static final int MAX_MILLIS = 20_000;
+    /**
+     * What may explain a producer's late receipts, other than an overload of the shard.
+     *
+     * @param warmupMillis how much more load the node needs after its start to reach its usual speed
+     * @param hasSlowUplink whether its bundles for the leader queue for its own link, which is much slower than its peers'
+     */
+    record NodeLoad(int warmupMillis, boolean hasSlowUplink) implements Response {
+        public static final int MAX_WARMUP_MILLIS = 20_000;
 
-        public Warmup {
-            FormatException.checkRange("remainingMillis", remainingMillis, 0, MAX_MILLIS);
+        public NodeLoad {
+            FormatException.checkRange("warmupMillis", warmupMillis, 0, MAX_WARMUP_MILLIS);
         }
 
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.writeU16(remainingMillis);
+            encoder.writeU16(warmupMillis).writeBoolean(hasSlowUplink);
         }
     }
 
