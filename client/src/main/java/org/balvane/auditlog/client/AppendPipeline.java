@@ -471,9 +471,12 @@ final class AppendPipeline {
             });
         }
         lagDetector.checkLag(window.getWaitedMillis());
-        loadQuery.queryNode(
-                link.getConnection(),
-                window.getWaitedMillis() + (unsigned.isEmpty() ? 0 : now - unsigned.getFirst().createdMillis));
+        // A query begins with a handshake, and a light producer is neither refused nor held back by its node's uplink.
+        if (window.getSentBytes() >= SendWindow.MIN_LIMIT_BYTES) {
+            loadQuery.queryNode(
+                    link.getConnection(),
+                    window.getWaitedMillis() + (unsigned.isEmpty() ? 0 : now - unsigned.getFirst().createdMillis));
+        }
         if (findStall() != null) {
             // On busy hosts a handshake takes seconds, in which the receipts often arrive.
             link.dialReplacement(this::leaveStalledNode);

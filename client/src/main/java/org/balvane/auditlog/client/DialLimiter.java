@@ -30,6 +30,10 @@ final class DialLimiter {
         runWaitingTasks();
     }
 
+    boolean hasWaitingTasks() {
+        return !waitingTasks.isEmpty();
+    }
+
     /** Counts {@code dial}. An operation that has begun may exceed the limit, so that it ends before new ones begin. */
     @SuppressWarnings("FutureReturnValueIgnored") // The dial's owner handles its failure.
     void countDial(CompletableFuture<?> dial) {

@@ -91,9 +91,7 @@ final class Hedger {
         }
         // The first probes have about half a receipt time for their answers, and a long outage costs few more.
         shard.schedule(Math.min(window.getWaitedMillis() / 3, StallDetector.POLL_INTERVAL_MILLIS), this::checkWindow);
-        if (budget.allowsHedge(getResentBytes())) {
-            compareNodes(active);
-        }
+        compareNodes(active);
     }
 
     private long getResentBytes() {
@@ -110,7 +108,10 @@ final class Hedger {
         if (ownProbe != null && ownProbe.isUnavailable()) {
             // It would refuse the next bundle, but a late window sends none.
             leaveNode(NodeSelector.Failure.UNREACHABLE, active, "is unavailable");
-        } else if (ownProbe != null && otherProbe != null && isStandbyBetter(ownProbe, otherProbe)) {
+        } else if (ownProbe != null
+                && otherProbe != null
+                && isStandbyBetter(ownProbe, otherProbe)
+                && budget.allowsHedge(getResentBytes())) {
             recordHedge();
             leaveNode(
                     NodeSelector.Failure.PAUSED,

@@ -151,6 +151,11 @@ final class ShardContext {
         runNowOrOnLoop(() -> dialLimiter.runWhenBelowLimit(() -> runLogged(task)));
     }
 
+    /** Returns whether {@link #scheduleDials} has a backlog. Only the event loop may call it. */
+    boolean hasWaitingDials() {
+        return dialLimiter.hasWaitingTasks();
+    }
+
     /** Sends one request on a connection of its own. */
     <T extends Response> CompletableFuture<T> callOnce(int member, Request request, Class<T> responseType) {
         return connect(member)

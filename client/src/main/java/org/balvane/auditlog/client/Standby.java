@@ -64,7 +64,8 @@ final class Standby {
 
     /** With {@code isReplacement}, the new connection is kept even if the present one is nearer. */
     void dialOther(int activeMember, boolean isReplacement) {
-        if (isDialing || isClosed) {
+        // In a connection storm every bundle is late, and other producers have no connection at all.
+        if (isDialing || isClosed || shard.hasWaitingDials()) {
             return;
         }
         isDialing = true;

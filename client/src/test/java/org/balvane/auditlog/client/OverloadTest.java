@@ -94,7 +94,7 @@ final class OverloadTest extends ClientTestBase {
         shard.receiptDelayMillis = 1000;
         int[] entryCount = {0};
         TestNetwork.waitUntil("another node gets a bundle", () -> {
-            var _ = client.append(createEntry(entryCount[0]++ + " "));
+            var _ = client.append(createEntry(entryCount[0]++ + " " + "x".repeat(1000)));
             Thread.sleep(20);
             return shard.appendTargets.stream().anyMatch(member -> member != 0);
         });

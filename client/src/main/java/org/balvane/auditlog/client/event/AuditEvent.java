@@ -40,6 +40,7 @@ public record AuditEvent(
     /** Returns the length of {@link #data} without building it. */
     public long getLength() {
         return slices.size() == 1
- ? slices.getFirst().length() : slices.stream().mapToLong(Bytes::length).sum();
+                ? slices.getFirst().length()
+                : slices.stream().mapToLong(Bytes::length).sum();
     }
 }

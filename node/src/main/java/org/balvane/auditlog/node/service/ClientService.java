@@ -299,7 +299,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.SubmitRevocation(ClientRevocation revocation) ->
                 revocations.submitRevocation(session, requestId, revocation);
             case Request.GetLoad _ ->
- session.respond(requestId, new Response.NodeLoad(warmup.getRemainingMillis(), replica.hasSlowUplink()));
+                session.respond(requestId, new Response.NodeLoad(warmup.getRemainingMillis(), replica.hasSlowUplink()));
             case Request.GetCustodyStatus _ -> session.respond(requestId, replica.getCustodyStatus());
             case Request.GetVoteDelays _ -> session.respond(requestId, replica.getVoteDelays());
             case Request.GetRelease _ -> session.respond(requestId, upgrades.getReleaseStatus());

@@ -1,3 +1,5 @@
+package org.balvane.auditlog.testkit;
+
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -17,6 +19,8 @@ final class ClientLoad {
     private static final int PATIENT_COUNT = 100_000;
     private static final int TEXT_COUNT = 512;
     private static final Random RANDOM = new Random();
+
+    private ClientLoad() {}
 
     public static void main(String[] arguments) throws Exception {
         try (AuditLogClient client = AuditLogClient.open(Path.of(arguments[0]))) {
