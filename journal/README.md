@@ -102,6 +102,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Attempts to break coded history](coded-history-attempts.md)
 - [A lookup reads what it returns](lookup-index.md)
 - [Retention is a policy, and fragments follow the voters](retention-and-holders.md)
+- [Any cluster size on coded history, without recoding](fragment-sets.md)
 - [Fragments in a store, expired members, and repair by peers](fragment-stores.md)
 - [A lookup follows references](following-references.md)
 - [Copied and re-initialized data directories](copied-data-directories.md)
@@ -113,6 +114,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Groundwork for members who join and leave](changing-voters.md)
 - [Members who join and leave: one pending configuration](pending-configurations.md)
 - [Disaster recovery by ordinary consensus](disaster-recovery.md)
+- [What a disaster recovery loses: readers, withheld blocks and coded ranges](losses-after-a-recovery.md)
 - [Ceremony files on each member's own nodes](ceremony-files-on-own-nodes.md)
 - [Revoking the certificates of operators and nodes](certificate-revocation.md)
 

@@ -78,6 +78,26 @@ class DisasterScenarioTest {
         assertThat(scenario.shard.getNewestHeader().epoch()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aPendingChangeActivatesBeforeTheRestartEnds(long seed) {
+        Settings settings = Scenario.createSettings(5, seed);
+        settings.genesisMemberCount = 4;
+        Scenario scenario = start(settings);
+        scenario.shard.crash(4);
+        scenario.simulation.changeVoters(MemberSet.ofAll(5));
+        scenario.runFor(3000);
+        MemberSet.ofAll(4).forEach(scenario.shard::crash);
+        MemberSet.ofAll(2).forEach(scenario.shard::wipeDisk);
+        BlockId highest = Collections.max(List.of(readLock(scenario, 2), readLock(scenario, 3)), BlockId.ORDER);
+
+        restartNodes(scenario, MemberSet.ofAll(5), signRecovery(scenario, highest));
+
+        scenario.waitForReceipt();
+        assertThat(scenario.shard.getNewestHeader().epoch()).isEqualTo(2);
+        scenario.simulation.healAndVerify();
+    }
+
     @Test
     void shardWaitsForACopyOfTheRecoveryPoint() {
         Scenario scenario = start(Scenario.createSettings(7));
