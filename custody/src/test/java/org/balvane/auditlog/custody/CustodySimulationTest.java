@@ -43,8 +43,8 @@ class CustodySimulationTest {
     /** The member that has lost data and has not repaired it yet, or -1. */
     private int damagedMember = -1;
 
-    /** It answers nothing and stores no block, so that certificates often have no more signers than they need. */
-    private int absentMember = -1;
+    /** They answer nothing and store no block, so that often only a quorum has the log. */
+    private MemberSet absentMembers = MemberSet.EMPTY;
 
     private final StoredHistory[] histories = new StoredHistory[MEMBER_COUNT];
 
@@ -73,7 +73,9 @@ class CustodySimulationTest {
                         .isEmpty();
             }
 
-            endAbsence();
+            for (int member : absentMembers) {
+                endAbsence(member);
+            }
             shard.certifyAll();
             shard.certifyAll();
             long expiredHeight = shard.chain.getState().getRanges().expired().lastHeight();
@@ -89,9 +91,9 @@ class CustodySimulationTest {
     private String runAction() throws Exception {
         int member = random.nextInt(MEMBER_COUNT);
         int choice = random.nextInt(100);
-        if (member == absentMember) {
-            if (choice < 10) {
-                endAbsence();
+        if (absentMembers.contains(member)) {
+            if (choice < 4) {
+                endAbsence(member);
             }
             return "the absence of " + member;
         }
@@ -110,8 +112,11 @@ class CustodySimulationTest {
             startNode(member);
             return "a power loss of " + member;
         }
-        if (choice < 20 && absentMember < 0 && !LIARS.contains(member)) {
-            absentMember = member;
+        if (choice < 20
+                && absentMembers.size() < MEMBER_COUNT - QUORUM
+                && !LIARS.contains(member)
+                && member != damagedMember) {
+            absentMembers = absentMembers.with(member);
             histories[member] = readHistory(member);
             shard.stopNode(member);
             return "the stop of " + member;
@@ -152,7 +157,7 @@ class CustodySimulationTest {
     /** The scrubber's pass comes late, so that the member signs meanwhile. */
     private void runSteps(int member) throws Exception {
         TestNode node = shard.getNode(member);
-        for (int step = random.nextInt(12); step >= 0 && node.runStep(); step--) {}
+        for (int step = random.nextInt(24); step >= 0 && node.runStep(); step--) {}
         if (member == damagedMember && random.nextInt(3) == 0) {
             for (Custody custody : shard.listKeptStatements()) {
                 if (node.store.isHeld(custody.range().number())) {
@@ -187,11 +192,9 @@ class CustodySimulationTest {
         }
     }
 
-    private void endAbsence() throws IOException {
-        if (absentMember >= 0) {
-            startNode(absentMember);
-            absentMember = -1;
-        }
+    private void endAbsence(int member) throws IOException {
+        startNode(member);
+        absentMembers = absentMembers.without(member);
     }
 
     private void startNode(int member) throws IOException {
@@ -209,7 +212,7 @@ class CustodySimulationTest {
 
     private OptionalInt findLostHeight() throws Exception {
         for (int member = 0; member < QUORUM; member++) {
-            histories[member] = member == absentMember ? histories[member] : readHistory(member);
+            histories[member] = absentMembers.contains(member) ? histories[member] : readHistory(member);
         }
         List<StoredHistory> honest = Arrays.asList(histories).subList(0, QUORUM);
         BitSet available = new BitSet();

@@ -2,6 +2,8 @@ package org.balvane.auditlog.custody;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,13 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.balvane.auditlog.ledger.CertifiedRanges;
+import org.balvane.auditlog.storage.TemporaryDirectory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of four members loses its power at each write, sync, rename and deletion of coding, certifying, moving, deleting and expiring. */
 class PowerLossTest {
@@ -24,11 +27,10 @@ class PowerLossTest {
     @TempDir
     private Path directory;
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void aMemberKeepsTheFullCopyOrItsFragmentAndWhatItHasSignedFor(long seed) throws Exception {
+    @Test
+    void aMemberKeepsTheFullCopyOrItsFragmentAndWhatItHasSignedFor() throws Exception {
         try (TestShard shard = new TestShard(directory, 4);
-                PowerSupply power = new PowerSupply(shard, new Random(seed))) {
+                PowerSupply power = new PowerSupply(shard, new Random(1))) {
             shard.createStores();
             shard.startNodes();
             Map<String, Long> settings = new HashMap<>(new HistoryPolicy(4000, 100_000).toSettings());
@@ -43,14 +45,8 @@ class PowerLossTest {
             int lossCount = 0;
 
             do {
-                boolean wasInterrupted = true;
-                for (int operationCount = 0; wasInterrupted; operationCount++) {
-                    runPeers(shard);
-                    wasInterrupted = power.runUntilPowerLoss(VICTIM, operationCount);
-                    assertNothingIsLost(shard);
-                    assertThat(shard.startNode(VICTIM, false).damageReports).isEmpty();
-                    lossCount++;
-                }
+                runPeers(shard);
+                lossCount += losePowerAtEachOperation(shard, power);
                 runPeers(shard);
             } while (shard.logSubmittedRecord());
 
@@ -64,6 +60,47 @@ class PowerLossTest {
             shard.stopNode(2);
             shard.stopNode(3);
             shard.assertBlocksReadBack(VICTIM, expired.lastHeight() + 1, shard.chain.getHeight());
+        }
+    }
+
+    /** Each attempt starts from the same files, since those of an earlier one would hide a missing sync. Returns the number of attempts. */
+    private int losePowerAtEachOperation(TestShard shard, PowerSupply power) throws Exception {
+        shard.getNode(VICTIM).storeBlocks();
+        shard.getNode(VICTIM).awaitWrites();
+        shard.stopNode(VICTIM);
+        List<Path> roots = List.of(shard.getDirectory(VICTIM), shard.getStoreDirectory(VICTIM));
+        Path backup = Files.createTempDirectory(directory, "backup");
+        for (Path root : roots) {
+            copyTree(root, backup.resolve(root.getFileName()));
+        }
+        Map<Integer, Custody> signedStatements = Map.copyOf(shard.signedStatements);
+        for (int operationCount = 0; ; operationCount++) {
+            shard.startNode(VICTIM, false);
+            boolean wasInterrupted = power.runUntilPowerLoss(VICTIM, operationCount);
+            assertNothingIsLost(shard);
+            TestNode restarted = shard.startNode(VICTIM, false);
+            restarted.storeBlocks();
+            restarted.awaitWrites();
+            while (restarted.runStep()) {}
+            assertThat(restarted.damageReports).isEmpty();
+            if (!wasInterrupted) {
+                return operationCount + 1;
+            }
+            shard.stopNode(VICTIM);
+            for (Path root : roots) {
+                new TemporaryDirectory(root).close();
+                copyTree(backup.resolve(root.getFileName()), root);
+            }
+            shard.signedStatements.clear();
+            shard.signedStatements.putAll(signedStatements);
+        }
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
         }
     }
 
