@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.history.Custody;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs the custodians of seven members in a seeded order among power losses, restarts, lost disks and stores, decay and changes of the
  * policy. Two members sign everything, supply nothing, and count for nothing. After every action, the others' files must hold each saved
- * block that has not expired, in a full copy or in {@code k} fragments. One of them at a time may lose data, which is the margin.
+ * block that has not expired, in a full copy or in {@code k} fragments. That must hold even without one of them, which is the margin: the one that has lost data and not repaired it yet, or else any.
  */
 class CustodySimulationTest {
     private static final int MEMBER_COUNT = 7;
@@ -121,7 +121,7 @@ class CustodySimulationTest {
             shard.stopNode(member);
             return "the stop of " + member;
         }
-        if (choice < 26 && damagedMember < 0 && !LIARS.contains(member)) {
+        if (choice >= 20 && choice < 22 && damagedMember < 0 && !LIARS.contains(member)) {
             damagedMember = member;
             return loseData(member) + " of " + member;
         }
@@ -214,7 +214,17 @@ class CustodySimulationTest {
         for (int member = 0; member < QUORUM; member++) {
             histories[member] = absentMembers.contains(member) ? histories[member] : readHistory(member);
         }
-        List<StoredHistory> honest = Arrays.asList(histories).subList(0, QUORUM);
+        return IntStream.range(0, QUORUM)
+                .filter(member -> damagedMember < 0 || member == damagedMember)
+                .flatMap(member -> findLostHeightWithout(member).stream())
+                .min();
+    }
+
+    private OptionalInt findLostHeightWithout(int lostMember) {
+        List<StoredHistory> honest = IntStream.range(0, QUORUM)
+                .filter(member -> member != lostMember)
+                .mapToObj(member -> histories[member])
+                .toList();
         BitSet available = new BitSet();
         honest.forEach(history -> available.or(history.segmentHeights()));
         for (Custody custody : shard.listKeptStatements()) {
