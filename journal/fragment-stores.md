@@ -46,6 +46,10 @@ Catch-up, backfill and repair had three rankings of peers, and now share `Source
 `PowerLossTest` cuts one member's power after 0, 1, 2 and more operations on its disk and store, in every round from coding to expiry. `CustodySimulationTest` runs seven custodians in a seeded order.
 Neither found a loss. The custodians run over a test chain, so consensus is not part of either, and the order of peers is not seeded.
 
+I planted four bugs, and the first versions found only two. A missing sync of the store's directory was hidden because each power loss started from the files of the one before,
+which had already uploaded the file. Certificates of a bare quorum passed ten seeds, because a loss seldom hit the right member at the right time. The simulation now checks its invariant
+without each member in turn. It finds that bug on 2 of 6 seeds, and the other test finds all three missing syncs.
+
 ## The cost beside the peak
 
 | 45 nodes on 32 cores, 12,500 entries a second, wide area | p50, ms | p99, ms | Cores per node |

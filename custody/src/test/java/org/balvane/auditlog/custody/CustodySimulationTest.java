@@ -50,7 +50,7 @@ class CustodySimulationTest {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("custody.first.seed", 1);
-        return LongStream.range(firstSeed, firstSeed + Integer.getInteger("custody.seed.count", 3));
+        return LongStream.range(firstSeed, firstSeed + Integer.getInteger("custody.seed.count", 6));
     }
 
     @ParameterizedTest
