@@ -6,9 +6,7 @@ import static jdk.incubator.vector.VectorOperators.REVERSE_BYTES;
 import static jdk.incubator.vector.VectorOperators.ROR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
-import java.math.BigInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -138,9 +136,10 @@ final class HashKernel {
 
     /** Returns the first 32 fractional bits of the root of {@code degree} of each of the first {@code primeCount} primes. */
     private static int[] computeRootFractions(int primeCount, int degree) {
-        return Stream.iterate(BigInteger.TWO, BigInteger::nextProbablePrime)
+        return IntStream.iterate(2, number -> number + 1)
+                .filter(number -> IntStream.range(2, number).allMatch(divisor -> number % divisor != 0))
                 .limit(primeCount)
-                .mapToInt(prime -> (int) (long) Math.scalb(StrictMath.pow(prime.doubleValue(), 1.0 / degree), 32))
+                .map(prime -> (int) (long) Math.scalb(StrictMath.pow(prime, 1.0 / degree), 32))
                 .toArray();
     }
 }

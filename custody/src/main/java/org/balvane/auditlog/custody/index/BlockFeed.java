@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** Hands committed blocks to the indexer's thread, which would otherwise read them back from the disk. Thread-safe. */
 final class BlockFeed {
     /** Beyond this, blocks are dropped, and the indexer reads their runs from the log. */
-    static final long MAX_BYTES = 2L * Limits.MAX_PAYLOAD_BYTES;
+    private static final long MAX_BYTES = 2L * Limits.MAX_PAYLOAD_BYTES;
+
+    /** The indexer is woken for this much even if no run is complete, since one run of long entries exceeds the limit. */
+    private static final int WAKE_BYTES = 2 << 20;
 
     private final Deque<Block> blocks = new ArrayDeque<>();
     private long byteCount;
-    private boolean isRunComplete;
+    private boolean hasWork;
 
     synchronized void offerBlock(Block block) {
         long firstIndex = block.getFirstIndex();
@@ -24,8 +27,8 @@ final class BlockFeed {
             blocks.add(block);
             byteCount += block.estimateRetainedBytes();
         }
-        if (firstIndex / RunId.MIN_ENTRY_COUNT < endIndex / RunId.MIN_ENTRY_COUNT) {
-            isRunComplete = true;
+        if (byteCount >= WAKE_BYTES || firstIndex / RunId.MIN_ENTRY_COUNT < endIndex / RunId.MIN_ENTRY_COUNT) {
+            hasWork = true;
             notifyAll();
         }
     }
@@ -36,12 +39,12 @@ final class BlockFeed {
         return block;
     }
 
-    /** Waits for at most {@code timeout}, unless a block has completed a run since the last call. */
+    /** Waits for at most {@code timeout}, unless a run was completed or the queue became long since the last call. */
     @SuppressWarnings("WaitNotInLoop") // A spurious wake-up only makes the caller look for work.
-    synchronized void waitForRun(Duration timeout) throws InterruptedException {
-        if (!isRunComplete) {
+    synchronized void waitForWork(Duration timeout) throws InterruptedException {
+        if (!hasWork) {
             wait(timeout.toMillis());
         }
-        isRunComplete = false;
+        hasWork = false;
     }
 }

@@ -66,7 +66,7 @@ public final class LookupIndex implements AutoCloseable {
         LogIndexer indexer = createIndexer(peers);
         loops.start("indexer", () -> {
             if (!runShortStep(indexer)) {
-                feed.waitForRun(IDLE_INTERVAL);
+                feed.waitForWork(IDLE_INTERVAL);
             }
         });
         loops.start("index-merger", () -> {
