@@ -205,6 +205,23 @@ final class ClusterCheckTest {
         assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P7) : Set.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "APPEND, 25000, 1000, false",
+        "APPEND, 25000, 1001, true",
+        "FAILED_APPEND, 25000, 0, true",
+        "FAILED_APPEND, 5000, 0, false"
+    })
+    void boundsEveryAppendAfterTheWarmUpOnRequest(
+            Operation.Kind kind, long startMillis, long waitMillis, boolean isViolation) {
+        operations.add(createOperation(0, kind, startMillis, startMillis + waitMillis, Long.MAX_VALUE, 0));
+        ClusterCheck check = createCheck();
+
+        check.checkLongestWait(1000);
+
+        assertThat(check.getFindings().getViolatedPromises()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
+    }
+
     private static Operation createOperation(
             int member, Operation.Kind kind, long startMillis, long endMillis, long position, long certifiedSize) {
         return new Operation(member, kind, 1000 * startMillis, 1000 * endMillis, position, certifiedSize, List.of());
@@ -226,6 +243,10 @@ final class ClusterCheckTest {
     }
 
     private Set<Promise> findViolations() {
+        return createCheck().getFindings().getViolatedPromises();
+    }
+
+    private ClusterCheck createCheck() {
         List<MemberReport> reports = IntStream.range(0, MEMBER_COUNT)
                 .mapToObj(member -> {
                     boolean isLast = member == MEMBER_COUNT - 1;
@@ -250,6 +271,6 @@ final class ClusterCheckTest {
                             List.of(shard));
                 })
                 .toList();
-        return new ClusterCheck(reports, faults, 0).getFindings().getViolatedPromises();
+        return new ClusterCheck(reports, faults, 0);
     }
 }

@@ -10,20 +10,24 @@ import java.util.stream.Collectors;
 
 /** Measures how long clients waited until a newly sent append was saved. All lists are in order of start time. */
 final class Pauses {
+    private static final long WARM_UP_US = 10_000_000;
+
     private Pauses() {}
 
     static Map<Integer, List<Operation>> groupAppendsByMember(List<Operation> operations) {
         return operations.stream().filter(Operation::isAppend).collect(Collectors.groupingBy(Operation::member));
     }
 
-    /** Returns the appends after each member's first receipt, which also waits for its processes to start. */
+    /** Returns the appends after the start of the run's processes and each member's first receipt, which waits for its own. */
     static List<Operation> selectWarmAppends(List<Operation> operations) {
         Map<Integer, Long> firstReceiptsUs = operations.stream()
                 .filter(operation -> operation.kind() == Operation.Kind.APPEND)
                 .collect(Collectors.toMap(Operation::member, Operation::endUs, Math::min));
+        long warmUs = firstReceiptsUs.values().stream().min(Long::compare).orElse(0L) + WARM_UP_US;
         return operations.stream()
                 .filter(operation -> operation.isAppend()
-                        && operation.startUs() >= firstReceiptsUs.getOrDefault(operation.member(), 0L))
+                        && operation.startUs()
+                                >= Math.max(warmUs, firstReceiptsUs.getOrDefault(operation.member(), 0L)))
                 .toList();
     }
 

@@ -215,6 +215,10 @@ public final class MemberRunner {
                 }
                 planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
             }
+            case AWAIT_READY -> {
+                awaitFounders();
+                planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
+            }
             case END -> {
                 awaitLastEpoch();
                 hasLoadEnded = true;
@@ -342,6 +346,20 @@ public final class MemberRunner {
             Thread.sleep(5 * POLL_INTERVAL_MILLIS);
         }
         faults.recordDefect("no receipt and read within " + WAIT_TIMEOUT_MILLIS + " ms");
+    }
+
+    private void awaitFounders() throws IOException, InterruptedException {
+        long deadlineMillis = System.currentTimeMillis() + WAIT_TIMEOUT_MILLIS;
+        for (NodeId node : cluster.selectNodes(other -> !epochs.getNewcomers().contains(other.member()))) {
+            while (!isReady(fetchMetrics(node))) {
+                if (System.currentTimeMillis() > deadlineMillis) {
+                    faults.recordDefect(node + " is not ready after " + WAIT_TIMEOUT_MILLIS + " ms");
+                    return;
+                }
+                pollProcesses();
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
+        }
     }
 
     /** A change can take longer than the plan expects, and must still happen under load. */

@@ -70,6 +70,8 @@ public record Step(double seconds, Action action, String members, String argumen
         CONSENT,
         /** Delays the member's later steps until its workload gets a receipt and a read. */
         AWAIT_ANSWERS,
+        /** Delays the member's later steps until every founder's nodes are ready, as an operator waits between upgrades. */
+        AWAIT_READY,
         /** Ends the load, once every configuration is active. The last step of a plan, after every fault is undone. */
         END
     }
