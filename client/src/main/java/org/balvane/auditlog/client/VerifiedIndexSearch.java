@@ -35,6 +35,8 @@ final class VerifiedIndexSearch {
     /** A node deletes a merged run's children, so a request can fail once without a fault. */
     private static final int MAX_ATTEMPT_COUNT = 2;
 
+    private static final int FALLBACK_GROWTH_FACTOR = 4;
+
     /** The part of a run in the range, and what to read of it. {@code spans} is null if a scan is faster. */
     private record Step(Span range, RunPlan plan, @Nullable List<Span> spans) {}
 
@@ -52,13 +54,22 @@ final class VerifiedIndexSearch {
 
     void searchRange(long firstIndex, long endIndex) throws IOException, VerificationException, InterruptedException {
         long searchedEnd = firstIndex;
-        try (VerifiedIndex index = new VerifiedIndex(shard);
-                SpanReader reader = new SpanReader(shard, scan.head())) {
+        long fallbackEntryCount = MIN_ENTRY_COUNT;
+        try (SpanReader reader = new SpanReader(shard, scan.head())) {
             for (long plannedEnd = firstIndex; endIndex - plannedEnd >= RunId.MIN_ENTRY_COUNT; ) {
-                List<Step> steps = tryPlanSteps(index, plannedEnd, endIndex);
-                plannedEnd =
-                        steps.isEmpty() ? endIndex : steps.getLast().range().endIndex();
-                searchedEnd = runSteps(steps, searchedEnd, reader);
+                List<Step> steps = tryPlanSteps(plannedEnd, endIndex);
+                if (steps == null) {
+                    // The node may be back long before a scan of years ends. The growth bounds the timeouts if it is
+                    // not.
+                    plannedEnd += Math.min(fallbackEntryCount, endIndex - plannedEnd);
+                    fallbackEntryCount *= FALLBACK_GROWTH_FACTOR;
+                    scan.scanEntries(searchedEnd, plannedEnd);
+                    searchedEnd = plannedEnd;
+                } else {
+                    plannedEnd =
+                            steps.isEmpty() ? endIndex : steps.getLast().range().endIndex();
+                    searchedEnd = runSteps(steps, searchedEnd, reader);
+                }
             }
             scan.scanEntries(searchedEnd, endIndex);
             planner.reportOmissions(reader::readEntry);
@@ -98,20 +109,20 @@ final class VerifiedIndexSearch {
         return searchedEnd;
     }
 
-    /** Returns no step if the index is unusable. */
-    private List<Step> tryPlanSteps(VerifiedIndex index, long firstIndex, long endIndex) throws InterruptedException {
+    /** Returns null if the index is unusable. */
+    private @Nullable List<Step> tryPlanSteps(long firstIndex, long endIndex) throws InterruptedException {
         for (int attemptCount = 1; ; attemptCount++) {
-            try {
+            try (VerifiedIndex index = new VerifiedIndex(shard)) {
                 return planSteps(index, firstIndex, endIndex);
             } catch (IOException | VerificationException e) {
                 if (attemptCount == MAX_ATTEMPT_COUNT || !(e instanceof RefusedException)) {
                     LOG.warn(
-                            "Scanning {} entries of shard {}, since the index of member {} is unusable: {}",
-                            endIndex - firstIndex,
+                            "Scanning shard {} from index {}, while the index of member {} is unusable: {}",
                             shard.getShard(),
+                            firstIndex,
                             shard.getSelector().getHome(),
                             e.getMessage());
-                    return List.of();
+                    return null;
                 }
             }
         }

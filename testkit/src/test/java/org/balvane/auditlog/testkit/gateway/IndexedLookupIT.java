@@ -1,6 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
@@ -219,6 +220,19 @@ final class IndexedLookupIT {
         startNodes(ownNodes);
         waitUntilIndexed();
         assertThat(findMatches(query).matches()).isEqualTo(expected);
+    }
+
+    @Test
+    void aScanReturnsToTheIndexOnceItsNodeIsBack() throws Exception {
+        List<NodeId> ownNodes = cluster.selectNodes(node -> node.member() == 0);
+        cluster.stop(ownNodes);
+
+        // The only match lies in the first part that is scanned.
+        LookupVerdict verdict = client.findMatches(
+                createQuery("urn:mrn|77"), _ -> assertThatNoException().isThrownBy(() -> startNodes(ownNodes)));
+
+        assertThat(verdict.matchCount()).isOne();
+        assertThat(verdict.shards()).anyMatch(range -> range.indexedCount() > 0);
     }
 
     /** Adds five matches of Patient/17, of which two lie under its tag, and records that are omissions. */
