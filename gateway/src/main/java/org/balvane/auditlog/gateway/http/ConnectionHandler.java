@@ -74,6 +74,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Incoming incoming;
     private CompletableFuture<Void> lastResponse = CompletableFuture.completedFuture(null);
     private int pendingCount;
+    private long lastRequestNanos;
 
     /** Whether the connection closes after the pending responses. A later request could not be answered, so it is ignored. */
     private boolean isClosing;
@@ -144,7 +145,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent) {
-            var _ = context.close();
+            // A search sends nothing for minutes.
+            if (findAwaitedResponse() == null
+                    || !channel.isWritable()
+                    || System.nanoTime() - lastRequestNanos > Searches.MAX_RESPONSE_TIME.toNanos()) {
+                var _ = context.close();
+            }
         } else if (event instanceof ChannelInputShutdownEvent) {
             abortIncoming(
                     new HttpError(HttpResponseStatus.BAD_REQUEST, "the connection's input ended inside the body"));
@@ -215,6 +221,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         CompletableFuture<Void> previous = lastResponse;
         CompletableFuture<Void> sent = new CompletableFuture<>();
         lastResponse = sent;
+        lastRequestNanos = System.nanoTime();
         channel.config().setAutoRead(++pendingCount < MAX_PENDING_COUNT);
         var _ = startEndpoint(request).handle((result, failure) -> {
             Reply reply = failure == null ? finishSuccess(request, result) : finishFailure(request, failure);

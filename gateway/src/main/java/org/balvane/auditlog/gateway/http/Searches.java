@@ -39,6 +39,10 @@ public final class Searches {
     private static final long MAX_KEPT_BYTES = 256 << 20;
     private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(5);
+
+    /** No endpoint takes longer to start its response. */
+    static final Duration MAX_RESPONSE_TIME = ADMISSION_TIMEOUT.plus(SEARCH_TIMEOUT);
+
     private static final Duration RESULT_LIFETIME = Duration.ofHours(1);
 
     private final AuditLogClient client;
