@@ -78,7 +78,7 @@ final class FhirSearchRequest {
         if (value.matches("[^/|:^\\s]+")) {
             return "Patient/" + value;
         }
-        if (!value.matches("urn:.*|.*[|^].*") && !PatientId.parse(value).key().startsWith("Patient/")) {
+        if (!value.matches("urn:.*|.*[|^].*") && !PatientId.parse(value).key().matches("Patient/[^/;\\s]+")) {
             throw new FormatException("patient is '" + value + "'; expected Patient/ID, its URL, or SYSTEM|VALUE");
         }
         return value;

@@ -253,6 +253,8 @@ final class AccountingPageIT {
         "patient=&agent=, enter a patient",
         "patient=17, write Patient/ID",
         "patient=patient%2F17, expected Patient/ID",
+        "patient=Patient%2F17+Patient%2F18, expected Patient/ID",
+        "patient=Patient%2F+17, expected Patient/ID",
         "agent=Dr.+Miller, only ids are searched",
         "agent=practitioner%2F4, only ids are searched",
         "agent=4&zone=Mars, zone is 'Mars'",
