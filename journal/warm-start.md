@@ -49,3 +49,37 @@ The late starter, the handovers and the sealed segments were added to the traini
 | C2 after 1,024 calls | 322 | 201 | 78 | 10.2 |
 | Half the inlining, and fewer loop optimizations | 285 | 206 | 34 | 7.1 |
 | The cache at a fixed address (`ArchiveRelocationMode=0`), for shared pages | 298 | 201 | 54 | 10.2 |
+
+On 32 otherwise idle AMD EPYC threads, which 12,500 entries a second saturate, from 35 to 50 s of load; three runs without a profiler, of which the first was disturbed. Each variant with less inlining had its own cache.
+
+| Options | Total | Event loop | Compilers |
+|---|---|---|---|
+| **The chosen ones** | 506, 482, 470 | 376, 392, 387 | 69, 31, 29 |
+| Loops reach C2 after 25 times the iterations, so that fewer are compiled twice | 499, 481, 470 | 377, 398, 391 | 58, 20, 18 |
+| That, and fewer loop optimizations | 503, 478, 473 | 377, 394, 395 | 59, 20, 18 |
+| That, with half the inlining instead | 464, 478, 478 | 376, 401, 404 | 29, 14, 13 |
+
+All were dropped. What they take from the compilers, the event loop pays, and it goes on paying.
+
+## Result
+
+Three cold starts at 12,500 entries a second on that machine, with a cold load generator:
+
+| | Failed appends | The slowest second's p99 | Until the p99 stays under 0.6 s | Highest RSS, MiB |
+|---|---|---|---|---|
+| [Before](event-loop-cost.md#result), one run on another day | 0 | 6.5 s | 15 s | 484 |
+| Now | 0, 0, 0 | 6.1 (the disturbed run), 2.6, 2.3 s | 15, 6, 5 s | 440, 434, 440 |
+
+That build also had cheaper hashing and other send windows. **A cold start on a saturated machine still has two seconds of backlog.** A node needs about 10 CPU-seconds of C2, and JDK 25 cannot cache machine code.
+
+## Spikes of latency
+
+[An earlier entry](event-loop-cost.md#spikes-of-latency) guessed that the spikes every 10 s came from all nodes sealing a segment at once. They did seal their first segment at the same height, and later ones within an eighth of a segment.
+Each node now draws every seal point. In the six runs above no spikes recur at that period: in the three warm ones, the p99 of a second was 173 to 236 ms, except for 276, 330 and 417.
+The change was not measured alone, so this supports the guess and does not prove it.
+
+## Left, in order
+
+1. Separate the load generator's cold start and the send window's from the nodes', with a warm generator.
+2. Each Vector API kernel first runs boxed, and C2 then compiles it twice. That is over a tenth of a start. The training cannot load that module, so the kernels' callers have no profiles either.
+3. Cache machine code, once a JDK can.
