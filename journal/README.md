@@ -91,6 +91,9 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Naming the member that slows a shard](stage-metrics.md)
 - [Measurements of earlier releases](measurements-of-earlier-releases.md)
 - [What the event loop, the transport and the JVM cost a node](event-loop-cost.md)
+- [What is left in a batch and in a wake-up](wake-ups.md)
+- [What the compilers cost a new node](warm-start.md)
+- [A heap that only live data enlarges](fixed-heap.md)
 - [Four hops and cheaper blocks, on 45 machines](four-hops-on-45-machines.md)
 
 ## Storage and history

@@ -37,7 +37,7 @@ At 10,000 a second on the `wan` profile, followers had at most 401 MiB and the l
 
 ## Cost and limits
 
-- A node no longer returns its heap after load. One that never had load touches little of it.
+- A node no longer returns its heap after load, and an idle node of four has 235 MiB instead of 175.
 - **The bound holds while live data stays below about 170 MiB.** No test shows that honest peers cannot exceed that: the limits of an overloaded leader (pool, forwarder, appends, blocks) and of unread responses add up to more, though no run filled them together.
   Faulty members can, up to the 3 GiB.
 - `HeapCapacityTest` covers payloads that have regions of their own. For shorter ones the bound depends on marking keeping up, which is a matter of timing.
