@@ -78,6 +78,29 @@ With 64 KiB the indexer still took 75 µs, because it was woken only for a compl
 I expected lanes to halve the hashing, as the bare kernel does: 22 ns per block against 44. Transposing, padding and a busy sibling thread bring it to 31 to 35. Leaves stay scalar, since each depends on the one before.
 Processors with AVX-512 but no SHA instructions should gain several times as much; none was measured.
 
+## The highest rate
+
+The whole shard on the new build, with longer blocks at moderate load and the newest collector options, in one run on the same shared threads, after 62 s of small entries. No leader changed, and every receipt was in the log.
+
+| Offered a second | Saved | CPU-seconds per 1,000 | Median follower, µs | Of which compilers | Slowest answer | Highest RSS |
+|---|---|---|---|---|---|---|
+| 45,000 | 43,530 | 0.394 | 8.6 | 1.15 | 2.4 s | 565 MiB |
+| 60,000 | 46,939 | 0.414 | 9.2 | 1.05 | 2.5 s | 562 MiB |
+
+Every failed append was a retryable refusal. At 45,000 they were all of the busiest member, which offered 9,000 a second. The old build saved 36,000 at 0.51 in the first run.
+
+**The target of 0.27 is missed here: 0.39, or 0.34 without the compilers.** A quiet machine was not measured. The 3.6 µs above the roofline are, roughly:
+
+| µs | Work |
+|---|---|
+| 1.15 | The compilers, 80 s after the start and 10 s after a change of load |
+| 0.9 | Five passes that the roofline lacks or has in the cache: zeroing, the copies into the block and into the write buffer, gathering for the decoder, and the checksum |
+| 0.55 | Both indexes, and sealing |
+| 0.5 | The node's own clients |
+| 0.5 | Ticks, consensus logic and the collector |
+
+Blocks were 4.8 MB. They cannot exceed 6 MiB, a quarter of the window that a node's memory allows, so longer intervals could save at most a quarter of their fixed cost, which is about 1.2 µs.
+
 ## Sealing
 
 All nodes sealed their first segment at the same height, and with entries under about 700 bytes every later one too, because only the limit in bytes was random. Now every limit varies.
@@ -98,3 +121,12 @@ bin/testkit network --members 45 --narrow-count 10 -- benchmarks/compare --in-ne
 
 No leader changed. At 5,000 a narrow node sent and received 61 to 65 Mbit/s without IP headers. In each 8 s, a follower got the prepare vote of every narrow node for 79 to 100% of the blocks, against 90 to 100% for the others,
 and 10 to 35 ms later. The simulator gives 1.58 bytes at 12,500 a second.
+
+## Left, in order
+
+1. Measure on a quiet machine, after three minutes of load.
+2. Encrypt a relayed chunk once for all peers. That saves an estimated 0.25 µs, but a recipient must still be able to name the relay of a false chunk.
+3. Do not zero a block's buffer: 0.14 µs, and 0.4 while an overloaded node's heap shrinks and grows. It needs an internal JDK method, or a pool, and slices of a payload outlive its block.
+4. Keep runs of level 0 in memory, and finish one only for a query: about 0.2 µs, and twelve fewer files a second at 12,500 entries.
+5. Compute a long record's checksum while it is copied into the write buffer, and write its first page again: under 0.1 µs.
+6. Hash the leader's chunks in lanes, which needs a prefix byte: 2 to 3% of the leader.
