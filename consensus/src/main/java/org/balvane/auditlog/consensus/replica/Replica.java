@@ -20,6 +20,7 @@ import org.balvane.auditlog.consensus.dissemination.CodeRatePolicy;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.dissemination.EarlyBlocks;
 import org.balvane.auditlog.consensus.dissemination.RelayBudget;
+import org.balvane.auditlog.consensus.dissemination.RelayCoalescer;
 import org.balvane.auditlog.consensus.dissemination.VoteParityPolicy;
 import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
@@ -155,6 +156,7 @@ public final class Replica {
     private final LoadMeter loadMeter;
     private final VoteParityPolicy voteParity;
     private final RelayBudget relayBudget;
+    private final RelayCoalescer relayCoalescer;
     private final Dissemination dissemination;
 
     /** A client's change of node costs several round trips, so a short lag is not worth it. */
@@ -222,7 +224,6 @@ public final class Replica {
         voteDelays = new VoteDelayMeter(context, tree);
         peers = new Peers(context, progress, head, voteDelays, window::computeTransferMillis);
         uplink = new Uplink(context, host, tree, peers, estimator, window);
-        context.setOutlet(uplink::send);
         timeouts = new Timeouts(context, estimator, uplink);
         loadMeter = new LoadMeter(context, estimator, uplink, tree, votes, health, timeouts);
         inclusion = new InclusionTimers(context, tree, votes, health, timeouts, loadMeter);
@@ -269,6 +270,8 @@ public final class Replica {
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
         prepareVoter = new PrepareVoter(
                 context, block -> chunkStates.get(block).isCollecting(), tree, votes, head, convictions, prepareTally);
+        relayCoalescer = new RelayCoalescer(context, progress, prepareVoter, voteParity, uplink::send);
+        context.setOutlet(relayCoalescer::send);
         checkpointTally = new CheckpointTally(context, peers, tree, head, headers, status::probe);
         escrowVoter = new EscrowVoter(context, tree, votes, head);
         escrowTally = new EscrowTally(context, tree, votes, head, checkpointTally);
@@ -656,6 +659,7 @@ public final class Replica {
         dissemination.advance();
         validator.advance();
         prepareVoter.advance();
+        relayCoalescer.advance();
         escrowVoter.advance();
         commitVoter.advance();
         escrowTally.advance();

@@ -229,6 +229,11 @@ public final class Context {
         host.schedule(delayMillis, asEvent(callback));
     }
 
+    /** Like {@link #schedule}, for a {@code callback} that changes nothing on which another part acts. */
+    public void scheduleWithoutAdvance(long delayMillis, Runnable callback) {
+        host.schedule(delayMillis, callback);
+    }
+
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
         long sequence = computations.startTask(getTimeMillis());
         host.compute(task, result -> {

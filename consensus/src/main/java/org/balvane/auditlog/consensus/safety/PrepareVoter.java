@@ -37,6 +37,7 @@ public final class PrepareVoter {
 
     private @Nullable Prepare newestVote;
     private @Nullable EarlyPrepare newestEarlyVote;
+    private boolean isAwaitingSync;
 
     public PrepareVoter(
             Context context,
@@ -73,6 +74,11 @@ public final class PrepareVoter {
         return earlyVote != null ? earlyVote.block() : newestVote == null ? null : newestVote.block();
     }
 
+    /** Returns whether the last {@link #advance} left an early vote that lacks only the sync of the vote state. */
+    public boolean isAwaitingSync() {
+        return isAwaitingSync;
+    }
+
     /** Adopts a block that this member prepared, or may have prepared, before it restarted. */
     public void raisePreparedTip(BlockId id) {
         if (preparedTip == null || id.isAfter(preparedTip)) {
@@ -96,6 +102,7 @@ public final class PrepareVoter {
     }
 
     public void advance() {
+        isAwaitingSync = false;
         if (!context.canVote() || !votes.isTermDurable()) {
             return;
         }
@@ -171,7 +178,10 @@ public final class PrepareVoter {
             newestEarlyVote = new EarlyPrepare(id, sign(block));
             context.broadcast(newestEarlyVote);
             tally.onOwnVote(new Prepare(id, newestEarlyVote.signature()));
-        } else if (!isCovered(id, votes.get().earlyTip())) {
+            return;
+        }
+        isAwaitingSync = true;
+        if (!isCovered(id, votes.get().earlyTip())) {
             votes.update(votes.get().withEarlyTip(id, selectEarlyHeaders(block)));
         }
     }
