@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * bounded by the caller's window of unacknowledged blocks.
  */
 final class LogWriter {
-    /** How long a record that nobody waits for may wait to share the write of the next block. */
-    private static final long LINGER_MILLIS = 30;
+    /** How long a record that nobody waits for may wait to share the write of the next block, which under load comes within 62 ms. */
+    private static final long LINGER_MILLIS = 75;
 
     private final SegmentCatalog catalog;
     private final StoreHealth health;
@@ -104,6 +104,7 @@ final class LogWriter {
         if (syncedPosition.isAfter(position)) {
             return;
         }
+        enqueue(true, () -> {});
         lock.lock();
         try {
             while (!syncedPosition.isAfter(position)) {

@@ -101,7 +101,7 @@
  *
  * <h2>Segments</h2>
  *
- * <p>A node stores a CHECKPOINT record for each commit that adds entries, within 30 ms, and otherwise at the first
+ * <p>A node stores a CHECKPOINT record for each commit that adds entries, within 75 ms, and otherwise at the first
  * commit after 64 blocks. It stores a SNAPSHOT record every 4 to 32 MiB or 1,024 blocks, which bounds the replay at a
  * restart. Consecutive segments meet at one checkpoint. They can overlap in an archive, or after an open segment was
  * lost.
