@@ -13,7 +13,7 @@ import org.balvane.auditlog.format.FormatException;
  * @param snapshotLagBlocks how far behind a node must be to continue from a snapshot
  */
 public record Tuning(int blockIntervalMillis, int dataChunkPercent, int maxUncodedFanOutBytes, int snapshotLagBlocks) {
-    public static final Tuning DEFAULT = new Tuning(0, 75, 128 * 1024, 10_000);
+    public static final Tuning DEFAULT = new Tuning(0, 78, 128 * 1024, 10_000);
 
     public Tuning {
         FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);

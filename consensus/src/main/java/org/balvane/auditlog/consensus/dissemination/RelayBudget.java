@@ -14,12 +14,15 @@ import org.balvane.auditlog.format.MemberSet;
 
 /**
  * Equalizes the uplinks: a node relays fewer copies of its chunk by the bytes that it forwards to the leader. The
- * members' shares of the log add up to one, so a recipient loses at most about one chunk of a block on average. Nodes
+ * members' shares of the log add up to one, so a recipient loses one or two chunks of a block on average. Nodes
  * with saturated links also send and receive fewer chunks (journal/narrow-members.md).
  */
 public final class RelayBudget {
     /** One in this many chunks from and to a narrow link is omitted: half of the spare chunks at the default code rate. */
     private static final int NARROW_OMISSION_PERIOD = 8;
+
+    /** With its parity, a forward takes about 1.4 times its length at peak load, and up to 3 times if it is one packet. */
+    private static final double FORWARD_COST_FACTOR = 1.75;
 
     private final Context context;
     private final NetworkEstimator estimator;
@@ -57,7 +60,9 @@ public final class RelayBudget {
             return followers;
         }
         MemberSet recipients = followers.filter(member -> !isOmittedForNarrowLink(member, header.height()));
-        for (long count = Math.round(ownShare * dataChunkCount); count > 0 && !recipients.isEmpty(); count--) {
+        for (long count = Math.round(FORWARD_COST_FACTOR * ownShare * dataChunkCount);
+                count > 0 && !recipients.isEmpty();
+                count--) {
             recipients = recipients.without(recipients.toArray()[context.random.nextInt(recipients.size())]);
         }
         return recipients;

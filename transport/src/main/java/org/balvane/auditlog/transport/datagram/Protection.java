@@ -4,21 +4,16 @@ package org.balvane.auditlog.transport.datagram;
 public enum Protection {
     /** No parity. */
     NONE(1),
-    /** Like {@link #LIGHT}, but a short batch, which one parity fragment would lengthen by a third or more, has none. */
-    SPARSE(0.03),
+    /** At 2% packet loss, no parity for up to 2 data fragments, and one parity fragment for up to 18. */
+    SPARSE(0.055),
     /** At 2% packet loss, one parity fragment for up to 12 data fragments. */
     LIGHT(0.03),
     STRONG(1e-4),
     /** Also returned to the caller for retransmission unless it is acknowledged. */
     RELIABLE(1e-5);
 
-    /** Above this packet loss rate, every protected batch has parity. */
+    /** Above this packet loss rate, every batch above {@link #SPARSE} has parity. */
     private static final double NEGLIGIBLE_LOSS_RATE = 0.005;
-
-    /** The share of short batches that may be lost under {@link #SPARSE}: those of two fragments at 2% packet loss. */
-    private static final double MAX_SPARSE_LOSS_PROBABILITY = 0.055;
-
-    private static final int MAX_SPARSE_FRAGMENT_COUNT = 3;
 
     private final double maxLossProbability;
 
@@ -28,10 +23,7 @@ public enum Protection {
 
     /** Returns the fewest parity fragments that meet this protection if packets are lost independently. */
     public int computeParityCount(int dataCount, double lossRate) {
-        if (this == NONE
-                || (this == SPARSE
-                        && dataCount <= MAX_SPARSE_FRAGMENT_COUNT
-                        && dataCount * lossRate <= MAX_SPARSE_LOSS_PROBABILITY)) {
+        if (this == NONE) {
             return 0;
         }
         // term is the probability that exactly parityCount fragments are lost before the dataCount-th one arrives.
@@ -43,6 +35,6 @@ public enum Protection {
             term *= lossRate * (dataCount + parityCount - 1) / parityCount;
             lossProbability -= term;
         }
-        return Math.max(parityCount, lossRate > NEGLIGIBLE_LOSS_RATE ? 1 : 0);
+        return Math.max(parityCount, this != SPARSE && lossRate > NEGLIGIBLE_LOSS_RATE ? 1 : 0);
     }
 }

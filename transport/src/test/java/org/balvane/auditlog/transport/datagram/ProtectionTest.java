@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProtectionTest {
     @ParameterizedTest
     @CsvSource({
+        "SPARSE, 18, 0.02, 0.055",
+        "SPARSE, 19, 0.02, 0.055",
         "LIGHT, 11, 0.02, 0.03",
         "LIGHT, 100, 0.05, 0.03",
         "STRONG, 1, 0.02, 1e-4",
@@ -29,12 +31,13 @@ class ProtectionTest {
         "SPARSE, 2, 0.02, false",
         "SPARSE, 3, 0.01, false",
         "SPARSE, 3, 0.02, true",
-        "SPARSE, 4, 0.01, true",
+        "SPARSE, 5, 0.01, false",
+        "SPARSE, 6, 0.01, true",
         "SPARSE, 2, 0.05, true",
         "LIGHT, 2, 0.02, true",
         "STRONG, 2, 0.02, true"
     })
-    void omitsParityOnlyForShortSparseBatchesThatAreRarelyLost(
+    void omitsParityOnlyForSparseBatchesThatAreRarelyLost(
             Protection protection, int dataCount, double lossRate, boolean hasParity) {
         assertThat(protection.computeParityCount(dataCount, lossRate) > 0).isEqualTo(hasParity);
     }
