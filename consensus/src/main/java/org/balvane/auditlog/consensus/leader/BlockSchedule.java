@@ -25,8 +25,8 @@ public final class BlockSchedule {
     /** The window holds at least this many blocks, so that all stages of the pipeline work at once. */
     private static final int MIN_WINDOW_BLOCK_COUNT = 4;
 
-    /** The payload bytes per millisecond from which blocks have their shortest interval: 12,500 entries of 1 KB a second. */
-    private static final double FULL_RATE_THROUGHPUT = 13_000;
+    /** The payload bytes per millisecond from which blocks have their shortest interval. At 12,500 entries of 1 KB a second it is 1.6 times as long. */
+    private static final double FULL_RATE_THROUGHPUT = 33_000;
 
     private static final double MAX_COLLECTION_FACTOR = 2.5;
 
@@ -151,10 +151,14 @@ public final class BlockSchedule {
     }
 
     long getMaxBlockBytes() {
+        // A long configured interval leaves few blocks in a period, and the window grows only if they can exceed it.
+        long blockCount = Math.clamp(
+                window.getPeriodMillis()
+                        / Math.max(1, 2L * context.config.tuning().blockIntervalMillis()),
+                1,
+                MIN_WINDOW_BLOCK_COUNT - 1);
         return Math.min(
-                Math.min(
-                        window.getLimitBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
-                        DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
+                Math.min(window.getLimitBytes() / blockCount, DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
                 getLinkBlockBytes());
     }
 

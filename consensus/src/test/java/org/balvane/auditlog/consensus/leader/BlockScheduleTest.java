@@ -41,7 +41,7 @@ class BlockScheduleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 100, 62", "2, 1000, 62", "2, 5000, 40", "2, 13000, 25", "2, 40000, 25", "1, 1000, 25", "0, 100, 25"
+    @CsvSource({"2, 100, 62", "2, 1000, 62", "2, 5000, 62", "2, 13000, 40", "2, 40000, 25", "1, 1000, 25", "0, 100, 25"
     })
     void intervalFallsWithTheSquareRootOfAConcurrentLoad(int bundleCount, int bytesPerMilli, long expectedMillis) {
         commitBlock(1, 100);
