@@ -104,9 +104,11 @@ public final class BlockSchedule {
         long efficientMillis = Math.max(
                 hasStragglers ? (long) (MAX_COLLECTION_FACTOR * (double) minMillis) : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));
+        // A change of leader leaves a backlog, and a throughput that understates the load.
+        boolean isTermYoung = context.getTimeMillis() - termStartMillis < LedgerState.WINDOW_MILLIS;
         long evenMillis = Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, getLinkIntervalMillis());
         return Math.max(
-                configuredMillis > 0 || areBlocksFull || tipBundleCount <= 1
+                configuredMillis > 0 || areBlocksFull || tipBundleCount <= 1 || isTermYoung
                         ? minMillis
                         : getCollectionMillis(minMillis),
                 Math.min(Math.max(evenMillis, efficientMillis), window.getPeriodMillis() / MIN_WINDOW_BLOCK_COUNT));
