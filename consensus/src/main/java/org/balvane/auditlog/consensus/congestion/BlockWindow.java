@@ -114,7 +114,7 @@ public final class BlockWindow {
 
     /** Returns the part of {@link #getQueueMillis} that the transmission of larger blocks does not explain. */
     long getExcessMillis() {
-        return getQueueMillis() - getTransmissionMillis() / 2;
+        return getQueueMillis() - getTransmissionMillis();
     }
 
     /**
