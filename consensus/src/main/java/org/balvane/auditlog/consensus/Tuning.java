@@ -5,7 +5,7 @@ import org.balvane.auditlog.format.FormatException;
 /**
  * Settings that affect only speed. Nodes of one shard need not agree on them.
  *
- * @param blockIntervalMillis the shortest time between blocks; 0 derives it from the member count and the load
+ * @param blockIntervalMillis the shortest time between blocks that are not full; 0 derives it from the member count and the load
  * @param dataChunkPercent the share of the current followers whose chunks rebuild a payload. More saves bandwidth and
  *     waits for slower peers. Overdue blocks lower it, and saturated processors raise it
  * @param maxUncodedFanOutBytes a block is sent whole if all its copies together are this small, which saves all relay

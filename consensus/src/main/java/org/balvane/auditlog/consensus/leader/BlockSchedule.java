@@ -83,7 +83,7 @@ public final class BlockSchedule {
      */
     long getIntervalMillis(BlockHeader tip, long queuedBytes) {
         int configuredMillis = context.config.tuning().blockIntervalMillis();
-        long minMillis = configuredMillis > 0 ? configuredMillis : context.getVoterCount() * 5 / 9;
+        long defaultMillis = context.getVoterCount() * 5L / 9;
         boolean hasStragglers = progress.getPeers(PeerState.LAGGING).size()
                         + estimator.countResourceBound(progress.getPeers(PeerState.CATCHING_UP))
                 > context.getStragglerLimit();
@@ -91,6 +91,10 @@ public final class BlockSchedule {
         // gaps.
         boolean areBlocksFull =
                 queuedBytes >= getMaxBlockBytes() && tip.payload().length() >= getMaxBlockBytes() * 3 / 4;
+        // A configured interval would otherwise limit the throughput, and members would complain about every leader.
+        long minMillis = configuredMillis == 0 || (areBlocksFull && configuredMillis > defaultMillis)
+                ? defaultMillis
+                : configuredMillis;
         long batchingMillis = areBlocksFull ? 0 : window.getBatchingMillis();
         // A narrow link limits the block size, so a longer interval after a repair would leave that link idle.
         boolean isLinkBound = getLinkIntervalMillis() > 0 && queuedBytes >= getLinkBlockBytes();
@@ -153,14 +157,10 @@ public final class BlockSchedule {
     }
 
     long getMaxBlockBytes() {
-        // A long configured interval leaves few blocks in a period, and the window grows only if they can exceed it.
-        long blockCount = Math.clamp(
-                window.getPeriodMillis()
-                        / Math.max(1, 2L * context.config.tuning().blockIntervalMillis()),
-                1,
-                MIN_WINDOW_BLOCK_COUNT - 1);
         return Math.min(
-                Math.min(window.getLimitBytes() / blockCount, DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
+                Math.min(
+                        window.getLimitBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
+                        DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
                 getLinkBlockBytes());
     }
 

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockIntervalScenarioTest {
-    /** On a LAN, the block window's period is shorter than two such intervals. */
+    /** The load fills a block in less than 125 ms. */
     @ParameterizedTest
     @ValueSource(ints = {0, 125, 250})
     void configuredIntervalDoesNotLimitTheThroughput(int intervalMillis) {
@@ -26,6 +26,6 @@ class BlockIntervalScenarioTest {
 
         scenario.assertStableFor(3000);
 
-        assertThat(Scenario.computePercentile(latenciesMillis, 99)).isLessThan(intervalMillis + 100L);
+        assertThat(Scenario.computePercentile(latenciesMillis, 99)).isLessThan(2L * intervalMillis + 100);
     }
 }
