@@ -62,7 +62,7 @@ class BlockWindowTest {
         commitBlocks(100, BLOCK_BYTES);
         commitBlocks(120, BLOCK_BYTES);
         assertThat(window.getPeriodMillis()).isEqualTo(490);
-        assertThat(window.getExcessMillis()).isNotPositive();
+        assertThat(window.getExcessMillis()).isEqualTo(-20);
     }
 
     @Test
