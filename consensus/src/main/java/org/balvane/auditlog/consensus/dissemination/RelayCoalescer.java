@@ -43,12 +43,13 @@ public final class RelayCoalescer {
     /** Passes {@code message} to the outlet, at once unless it is a relayed chunk. */
     @SuppressWarnings("ReferenceEquality")
     public void send(MemberSet recipients, Message message) {
-        if (!(message instanceof Chunk chunk)) {
+        // A chunk for one peer is a leader's or a reply, which must be charged while its request is being served.
+        if (!(message instanceof Chunk chunk) || recipients.size() < 2) {
             outlet.accept(recipients, message);
             return;
         }
         flushRelay();
-        if (!isWorthDelaying(chunk)) {
+        if (!isWorthDelaying()) {
             outlet.accept(recipients, chunk);
             return;
         }
@@ -70,12 +71,11 @@ public final class RelayCoalescer {
     }
 
     /** A batch gets the parity of its best protected message, which for the votes of a bare quorum is too much for a chunk. */
-    private boolean isWorthDelaying(Chunk chunk) {
+    private boolean isWorthDelaying() {
         int absentCount = context.getOtherVoters()
                 .subtract(progress.getPeers(PeerState.CURRENT))
                 .size();
-        return chunk.header().header().leader() != context.self
-                && context.getLeastWriteMillis() < getMaxDelayMillis()
+        return context.getLeastWriteMillis() < getMaxDelayMillis()
                 && absentCount <= context.getCommittee().getFaultLimit() / 2
                 && !voteParity.needsVoteParity();
     }

@@ -122,6 +122,8 @@ class CatchUpScenarioTest {
         Settings settings = Scenario.createSettings(25);
         settings.producerCount = 25;
         settings.bundleIntervalMillis = 100;
+        // The default interval of this light load is as long as that beside stragglers.
+        settings.tuning = Scenario.createFixedIntervalTuning(13);
         Scenario scenario = new Scenario(settings);
         long usualBlockCount = countBlocks(scenario, 2000);
 
