@@ -2,8 +2,6 @@ package org.balvane.auditlog.consensus.pacemaker;
 
 import java.util.Arrays;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
-import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.CommitVote;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -91,26 +89,15 @@ public final class Retransmitter {
         }
     }
 
-    /** Prepare votes also show progress and reveal forks, so every recipient gets them. */
     private void resendVotes(MemberSet recipients) {
-        for (Message vote :
-                Arrays.<@Nullable Message>asList(prepareVoter.getNewestVote(), prepareVoter.getNewestEarlyVote())) {
+        for (Message vote : Arrays.<@Nullable Message>asList(
+                prepareVoter.getNewestVote(),
+                prepareVoter.getNewestEarlyVote(),
+                commitVoter.getNewestVote(),
+                checkpointVoter.getNewestVote())) {
             if (vote != null) {
                 context.send(recipients, vote);
             }
         }
-        CommitVote commit = commitVoter.getNewestVote();
-        if (commit != null) {
-            context.send(selectPeersBelow(recipients, commit.block().height()), commit);
-        }
-        CheckpointVote signed = checkpointVoter.getNewestVote();
-        if (signed != null) {
-            context.send(selectPeersBelow(recipients, signed.checkpoint().height()), signed);
-        }
-    }
-
-    /** Needless votes would lengthen the queue of a saturated leader, whose delay is the cause of the retransmission. */
-    private MemberSet selectPeersBelow(MemberSet members, long height) {
-        return members.filter(member -> peers.get(member).committedHeight < height);
     }
 }
