@@ -34,6 +34,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Fewer tuned constants](tuned-constants.md)
 - [A bare quorum with a slow node](bare-quorum.md)
 - [Clients after an outage](outage-recovery.md)
+- [A liar without a disk stays eligible: a limit](repeated-votes-are-a-limit.md)
 - [Complaints replace streams of escalations](complaints.md)
 - [The hops of a leader change](failover-hops.md)
 
@@ -44,6 +45,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Erasure coding](erasure-coding.md)
 - [The code rate, substitute relays and the relay budget](code-rate.md)
 - [The block rate and the parity follow the load](block-rate.md)
+- [Less work per block: batches, syncs, signatures and the interval](rounds-per-block.md)
 - [Members with narrow links](narrow-members.md)
 - [Congestion control](congestion-control.md)
 - [Following a change of capacity](capacity-changes.md)

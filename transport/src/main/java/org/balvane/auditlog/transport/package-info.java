@@ -86,8 +86,8 @@
  *   <tr><td>{@code CHUNK}
  *       <td>Bulk
  *       <td>1 s
- *       <td>3%, with at least one parity fragment on a lossy path. While votes have no parity, none for up to three
- *           fragments that are lost at most 5.5% of the time; 10^-4 with fewer than 16 live peers
+ *       <td>3%, with at least one parity fragment on a lossy path. While votes have no parity, 5.5% without that
+ *           minimum; 10^-4 with fewer than 16 live peers
  *   <tr><td>{@code FORWARD}
  *       <td>Bulk
  *       <td>10 s

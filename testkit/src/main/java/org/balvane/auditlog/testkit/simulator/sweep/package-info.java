@@ -51,6 +51,9 @@
  *           the median member, and by the busiest
  *   <tr><td>{@code busiest}, {@code sent}
  *       <td>Bytes on the wire per entry byte: through the busiest uplink, and sent by the mean member, by message type
+ *   <tr><td>{@code blocks}, {@code per-block}
+ *       <td>Blocks a second, and the mean node's operations for each: datagram batches, with their messages and
+ *           packets, signature checks, and writes of the vote state
  *   <tr><td>{@code pending}, {@code up-ms}, {@code dn-ms}, {@code tcp}
  *       <td>In the timeline: entries without a receipt, the longest uplink and downlink queue at the end of the
  *           second, and the competing flow's Mbit/s
