@@ -48,6 +48,9 @@ public final class BlockSchedule {
     private final IntSupplier dataChunkCount;
     private long termStartMillis = Context.NEVER;
 
+    /** A change of leader under load leaves a backlog, and until this time a throughput that understates the load. */
+    private long takeoverEndMillis = Context.NEVER;
+
     /** After a block with at most one bundle, the shard is idle or serves one sequential client, and a wait collects nothing. */
     private int tipBundleCount;
 
@@ -70,6 +73,7 @@ public final class BlockSchedule {
 
     void onTermStart() {
         termStartMillis = context.getTimeMillis();
+        takeoverEndMillis = window.getThroughput() > 0 ? termStartMillis + LedgerState.WINDOW_MILLIS : Context.NEVER;
     }
 
     void recordBlock(int bundleCount) {
@@ -108,11 +112,12 @@ public final class BlockSchedule {
         long efficientMillis = Math.max(
                 hasStragglers ? (long) (MAX_COLLECTION_FACTOR * (double) minMillis) : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));
-        // A change of leader leaves a backlog, and a throughput that understates the load.
-        boolean isTermYoung = context.getTimeMillis() - termStartMillis < LedgerState.WINDOW_MILLIS;
         long evenMillis = Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, getLinkIntervalMillis());
         return Math.max(
-                configuredMillis > 0 || areBlocksFull || tipBundleCount <= 1 || isTermYoung
+                configuredMillis > 0
+                                || areBlocksFull
+                                || tipBundleCount <= 1
+                                || context.getTimeMillis() < takeoverEndMillis
                         ? minMillis
                         : getCollectionMillis(minMillis),
                 Math.min(Math.max(evenMillis, efficientMillis), window.getPeriodMillis() / MIN_WINDOW_BLOCK_COUNT));

@@ -56,6 +56,18 @@ class BlockScheduleTest {
     }
 
     @Test
+    void leaderThatTakesOverALoadStartsWithTheShortestInterval() {
+        commitBlock(1000, 100);
+        schedule.recordBlock(2);
+
+        schedule.onTermStart();
+
+        assertThat(getIntervalMillis()).isEqualTo(25);
+        node.host.runFor(LedgerState.WINDOW_MILLIS);
+        assertThat(getIntervalMillis()).isEqualTo(62);
+    }
+
+    @Test
     void peersThatCatchUpCountIfTheirProcessorsAreSaturated() {
         commitBlock(1, 100);
         node.measurePeers(delayPeers(4, 3000), new Figures(60, 0, 20_000, Integer.MAX_VALUE));
