@@ -227,7 +227,8 @@ public final class Uplink {
         return tree.getRoot().getHeader().leader() == context.self;
     }
 
-    private boolean isLeaderSaturated() {
+    /** Returns whether the leader is a peer that claims a saturated link. */
+    public boolean isLeaderSaturated() {
         int leader = tree.getRoot().getHeader().leader();
         return context.getOtherVoters().contains(leader) && estimator.isSaturated(leader);
     }
