@@ -26,4 +26,7 @@ public interface ReplicaListener {
 
     /** Reports the time from hearing of a block until the commit vote of {@code member} arrived. */
     default void onVoteDelay(int member, long delayMillis) {}
+
+    /** Is called at each checkpoint and when votes begin to be lost, when the transport should read the replica's voting peers, vote losses and link state. */
+    default void onSendConditions() {}
 }

@@ -393,6 +393,15 @@ final class ReplicaSession implements AutoCloseable {
         }
 
         @Override
+        public void onSendConditions() {
+            dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
+            dispatcher
+                    .getMesh()
+                    .setConditions(new SendConditions(
+                            replica.isLosingVotes(), replica.isLinkSaturated(), replica.getMaxBurstBytes()));
+        }
+
+        @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             context.decorator().observeCheckpoint(blocks);
             health.recordCheckpoint();
@@ -402,11 +411,6 @@ final class ReplicaSession implements AutoCloseable {
             service.onCheckpoint(blocks, certified);
             custody.onCheckpoint(state);
             lookupIndex.offerBlocks(blocks);
-            dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
-            dispatcher
-                    .getMesh()
-                    .setConditions(new SendConditions(
-                            replica.isLosingVotes(), replica.isLinkSaturated(), replica.getMaxBurstBytes()));
             dispatcher.getRelay().onCheckpoint(blocks, certified);
             context.metrics().recordCheckpoint(blocks);
             if (certified.header().leader() != leader) {

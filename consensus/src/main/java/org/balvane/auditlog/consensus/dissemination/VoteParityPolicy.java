@@ -1,5 +1,10 @@
 package org.balvane.auditlog.consensus.dissemination;
 
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.format.BlockId;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
@@ -16,13 +21,24 @@ public final class VoteParityPolicy {
     /** Redundancy hides the losses, so the need for it is tested again only after this time. */
     private static final long HOLD_MILLIS = 30_000;
 
+    /** Distant peers prepare a block within this many ticks of this node. */
+    private static final int VOTE_TICK_COUNT = 2;
+
+    /** Peers that have not voted for this long are lagging, and the transport no longer counts on them. */
+    private static final long SCARCITY_HOLD_MILLIS = 1000;
+
     private final Context context;
+    private final Peers peers;
+    /** This node's highest prepare vote at each of the last ticks. */
+    private final Deque<BlockId> ownVotes = new ArrayDeque<>();
     private final BooleanSupplier isSaturated;
     private int missScore;
+    private long scarceVotersMillis = Context.NEVER;
     private long voteShortageMillis = Context.NEVER;
 
-    public VoteParityPolicy(Context context, BooleanSupplier isSaturated) {
+    public VoteParityPolicy(Context context, Peers peers, BooleanSupplier isSaturated) {
         this.context = context;
+        this.peers = peers;
         this.isSaturated = isSaturated;
     }
 
@@ -37,7 +53,31 @@ public final class VoteParityPolicy {
         }
     }
 
+    /**
+     * Notices at once that many peers have stopped voting. Their lag and the missed certificates show only after further
+     * checkpoints, which the lost votes delay (journal/failures-on-real-processes.md).
+     */
+    public void tick(@Nullable BlockId highestVoted) {
+        if (highestVoted == null) {
+            ownVotes.clear();
+            return;
+        }
+        ownVotes.add(highestVoted);
+        if (ownVotes.size() > VOTE_TICK_COUNT) {
+            BlockId due = ownVotes.removeFirst();
+            int voterCount = 1
+                    + peers.select(peer -> peer.newestPrepare != null && !due.isAfter(peer.newestPrepare.block()))
+                            .size();
+            // Far fewer votes than a quorum are slowness, which parity would worsen.
+            if (Math.abs(voterCount - context.getQuorum()) < context.getStragglerLimit()) {
+                scarceVotersMillis = context.getTimeMillis();
+            }
+        }
+    }
+
     public boolean needsVoteParity() {
-        return context.getTimeMillis() - voteShortageMillis < HOLD_MILLIS && !isSaturated.getAsBoolean();
+        long now = context.getTimeMillis();
+        return (now - voteShortageMillis < HOLD_MILLIS || now - scarceVotersMillis < SCARCITY_HOLD_MILLIS)
+                && !isSaturated.getAsBoolean();
     }
 }

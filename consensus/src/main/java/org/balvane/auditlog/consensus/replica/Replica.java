@@ -254,7 +254,7 @@ public final class Replica {
                 codeRate,
                 relayBudget);
         tree.addObserver(receiver);
-        voteParity = new VoteParityPolicy(context, uplink::isSaturated);
+        voteParity = new VoteParityPolicy(context, peers, uplink::isSaturated);
         dissemination = new Dissemination(
                 context,
                 uplink,
@@ -696,6 +696,11 @@ public final class Replica {
         lagging.update(progress.classify(tree.getRootHeight()) != PeerState.CURRENT);
         learner.tick();
         restart.tick();
+        boolean wasLosingVotes = isLosingVotes();
+        voteParity.tick(prepareVoter.getHighestVoted());
+        if (isLosingVotes() && !wasLosingVotes) {
+            context.listener.onSendConditions();
+        }
         retransmitter.tick();
         voteRequester.tick();
         forwarder.tick();
@@ -768,6 +773,7 @@ public final class Replica {
         if (isNewEpoch) {
             convictions.refresh();
         }
+        context.listener.onSendConditions();
         context.listener.onCheckpoint(blocks, certified, state);
     }
 

@@ -96,8 +96,8 @@ public final class EscrowVoter {
         long height = Math.max(head.getHeight(), lock == null ? 0 : lock.block().height());
         long batchIndex = (height + HEIGHT_COUNT / 2) / HEIGHT_COUNT;
         if (secret == null) {
-            // The pads travel during the election, unless it follows a failed one.
-            boolean followsCheckpoint = votes.getTerm() == head.getHeader().term() + 1;
+            // The pads travel during the election, unless it follows a failed one, or is the first and has no backlog.
+            boolean followsCheckpoint = head.getHeight() > 0 && votes.getTerm() == head.getHeader().term() + 1;
             if (!context.canVote()
                     || !(head.isTermEstablished() || followsCheckpoint)
                     || !tree.getRoot().isActive(LedgerRule.SIGNATURE_ESCROW)) {

@@ -329,13 +329,17 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
 
     private final class Listener implements ReplicaListener {
         @Override
-        public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+        public void onSendConditions() {
             if (mesh != null) {
                 mesh.setVotingState(
                         replica.getVotingPeers(),
                         new SendConditions(
                                 replica.isLosingVotes(), replica.isLinkSaturated(), replica.getMaxBurstBytes()));
             }
+        }
+
+        @Override
+        public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             relay.onCheckpoint(blocks, certified, state);
             shard.onCheckpoint(SimulatedNode.this, blocks, certified, state);
         }

@@ -235,10 +235,17 @@ final class SaturationSweepTest {
                         assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99"));
     }
 
-    /** One shard of that schedule, on links that carry its load until the flow starts. */
     @Test
-    @ExpectedFailure(message = "term-changes")
-    void leaderBesideATcpFlowKeepsItsTermAlthoughItsFollowersHaveSpareCapacity() {
+    void leaderWhoseLinkAloneLimitsAFastShardIsReplaced() {
+        SweepResult result =
+                SweepRun.runCase(new SweepCase(Variant.LEADER, 4, 400, 20, 5, 20, 1.2, 0, 54), createShortRun(2));
+
+        assertThat(result.findFailures()).as("%s", result).isEmpty();
+    }
+
+    /** One shard of that schedule, on links that carry its load until the flow starts. A successor then has the capacity that the leader lacks. */
+    @Test
+    void leaderBesideATcpFlowAtMostHandsOverIfItsFollowersHaveSpareCapacity() {
         RunOptions options = createShortRun(10);
         options.entriesPerSecond = 1500;
         options.wideLinkMegabits = 60;
@@ -248,7 +255,8 @@ final class SaturationSweepTest {
             SweepResult result =
                     SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 60, 70, 0, 100, 1, 1, seed), options);
 
-            assertThat(result.findFailures()).doesNotContain("term-changes");
+            assertThat(result.electionCount()).as("elections of %s", result).isZero();
+            assertThat(result.handoverCount()).as("handovers of %s", result).isLessThanOrEqualTo(1);
         }
     }
 
