@@ -34,12 +34,12 @@ RESULTS
 | The fault runner's nodes use the class cache. Its own jars on the class path had disabled it, so earlier fault runs measured nodes that loaded the election's classes from jars, on the event loop | Not measured alone |
 | The cache's training includes handovers and a late node | Not measured alone; see the third row above |
 | **Votes get parity once only a bare quorum has prepared a block.** The transport learned of a shortage only at a checkpoint, and lag is measured by checkpoints. So the 45% of nodes that had lost a vote never turned parity on, and their repeated votes were lost again | Simulator, 14 members fall silent, three seeds: 500, 571 and 494 become 353, 383 and 362 |
-| **A term's pads travel during its election.** They had waited for the first checkpoint and 250 more, so the backlog took five hops | Simulator, three seeds: a handover's 317, 331 and 306 become 293, 298 and 288; a killed leader's 317, 335 and 325 become 335, 313 and 290 |
 
 ## What failed
 
 | Option | Result |
 |---|---|
+| A term's pads travel during its election, instead of after its first checkpoint and 250 more. Committed and reverted | It saves the backlog a hop: a handover's 317, 331 and 306 become 293, 298 and 288, and a killed leader's 317, 335 and 325 become 335, 313 and 290. But `backlogOfALeaderChangeDrainsDespiteADelayAtTheSuccessor` then has a second term change. Four of six seeds of that case got faster, so the change probably only exposes item 2 below |
 | Parity when few peers' votes are within 100 of the checkpoints | No gain (460, 609 and 586), for the reason above: no checkpoint came |
 | A term's first three blocks ignore the pacing rate | No change in the simulator, where the window does not bind at this rate |
 | No uncommon traps in compiled code (`PerMethodTrapLimit=0`), against recompiling after a fault | One run on 32 cores was worse in most events, and compiled as long |
@@ -70,7 +70,7 @@ One of its misses is new: with five members, the busiest follower takes the narr
 ## Left, in order
 
 1. Run the benchmark's events on 45 machines, at peak load.
-2. A wait for the processor of over 200 still counts as a network queue, and slows the recovery from every stall on a busy host.
+2. A wait for the processor of over 200, or a step of 60 in the delay, still counts as congestion, after which the rate regrows slowly. Fix that, and then restore the early pads.
 3. A node that was cut off starts to catch up with a window of 64 KiB, and moved its root only after 2.3 s. `PauseMeter` covers only a paused process.
 4. Suspect a leader whose connection has closed once it has also been silent for two ticks, without waiting for the dial.
 5. The narrow leader of five members, above.

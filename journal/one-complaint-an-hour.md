@@ -40,9 +40,9 @@ The test is a leader that drops one member's forwards, takes every other copy af
 
 ## Cost
 
-- If all 14 liars win their lotteries, which has a probability of 1 in 10 million, this attack takes 11.6 and 11.8 s instead of 10.4 (seed 1). In six runs of an earlier build, 4 to 12 of them were out after 11 s. No entry waited over 7.6 s.
+- If all 14 liars win their lotteries, which has a probability of 1 in 10 million, this attack takes 11.6 and 11.8 s instead of 10.4 (seed 1). In six runs of an earlier build, 4 to 12 of them were out after 11 s. On a later build, the fourth liar still led after 15 s, with waits of 1.6 s; that was not traced. No entry waited over 7.6 s.
   Proxies get the escalated bundles into the log in time, so fewer of those leaders are deposed.
-- A second faulty leader is out within 5 s only if one of the first two proxies is honest, which has a probability of 90%. Each further proxy takes a second.
+- By calculation, a second faulty leader is out within 5 s only if one of the first two proxies is honest, which has a probability of 90%. Each further proxy takes a second.
 - The member's forwards take up to four times their bytes for a minute. Under overload it uses no proxy.
 - A liar with a spent budget can cause a second handover while an honest leader needs over 500 ms for every bundle, without any sign of overload.
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * votes. All seeds follow from one secret per term, which is never stored and is erased when the term ends.
  */
 public final class EscrowVoter {
-    /** The time for the first pads to arrive in a running term, where a restarted node's replace those that the peers hold. */
+    /** The time for the first pads of a term, or of a restarted node, to replace those that the peers hold. */
     private static final long START_DELAY_MILLIS = 250;
 
     /** The current batch and the next. */
@@ -43,10 +43,10 @@ public final class EscrowVoter {
     /** By sender, then by batch index modulo the array's length. */
     private final @Nullable EscrowPads[][] receivedPads = new EscrowPads[Limits.MAX_MEMBER_COUNT][HELD_BATCH_COUNT];
 
-    /** Null in a run of failing terms, which exchange no pads. */
+    /** Null until the term has a checkpoint, so that failing terms exchange no pads. */
     private @Nullable Bytes secret;
 
-    private long usableMillis;
+    private long startMillis;
     private long newestBatchIndex;
 
     public EscrowVoter(Context context, BlockTree tree, VoteJournal votes, CertifiedHead head) {
@@ -96,15 +96,13 @@ public final class EscrowVoter {
         long height = Math.max(head.getHeight(), lock == null ? 0 : lock.block().height());
         long batchIndex = (height + HEIGHT_COUNT / 2) / HEIGHT_COUNT;
         if (secret == null) {
-            // The pads travel during the election, unless it follows a failed one, or is the first and has no backlog.
-            boolean followsCheckpoint = head.getHeight() > 0 && votes.getTerm() == head.getHeader().term() + 1;
             if (!context.canVote()
-                    || !(head.isTermEstablished() || followsCheckpoint)
+                    || !head.isTermEstablished()
                     || !tree.getRoot().isActive(LedgerRule.SIGNATURE_ESCROW)) {
                 return;
             }
             secret = context.generateSecret();
-            usableMillis = context.getTimeMillis() + (head.isTermEstablished() ? START_DELAY_MILLIS : 0);
+            startMillis = context.getTimeMillis();
             newestBatchIndex = -1;
         }
         if (batchIndex > newestBatchIndex) {
@@ -121,7 +119,7 @@ public final class EscrowVoter {
     CommitVote createVote(LedgerState state, Supplier<Signature> signCheckpoint) {
         BlockId id = state.getId();
         if (secret == null
-                || context.getTimeMillis() < usableMillis
+                || context.getTimeMillis() < startMillis + START_DELAY_MILLIS
                 || state.getHeader().handover() != Handover.NONE
                 || state.isEpochClosed()) {
             return new Commit(id);
