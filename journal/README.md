@@ -37,6 +37,9 @@ Each entry describes the code as it was when the entry was written. The design d
 - [A liar without a disk stays eligible: a limit](repeated-votes-are-a-limit.md)
 - [Complaints replace streams of escalations](complaints.md)
 - [The hops of a leader change](failover-hops.md)
+- [Failures on real processes](failures-on-real-processes.md)
+- [One complaint an hour, and proxies after it](one-complaint-an-hour.md)
+- [What each pacing mechanism is needed for](pacing-mechanisms.md)
 
 ## Data path and network
 

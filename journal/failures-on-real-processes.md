@@ -14,8 +14,6 @@ On separate machines that work would run beside the event loop. The benchmark th
 | The same again | 504 | 740 | 1,287 | 3,333 | Refused | 605 | 591 | 457 | 681 |
 | 3,000/s, with a cache whose training has faults | 258 | 462 | 1,039 | 1,238 | 876 | 681 | 671 | 377 | 426 |
 
-RESULTS
-
 ## Traces
 
 | Event | Where the time goes |

@@ -1,13 +1,13 @@
 package org.balvane.auditlog.consensus.dissemination;
 
-import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.format.BlockId;
-import java.util.Deque;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import java.util.Deque;
 import java.util.function.BooleanSupplier;
+import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.format.BlockId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether votes get parity. Faulty peers can seem current and yet send no votes, which leaves the honest quorum
@@ -31,6 +31,7 @@ public final class VoteParityPolicy {
     private final Peers peers;
     /** This node's highest prepare vote at each of the last ticks. */
     private final Deque<BlockId> ownVotes = new ArrayDeque<>();
+
     private final BooleanSupplier isSaturated;
     private int missScore;
     private long scarceVotersMillis = Context.NEVER;

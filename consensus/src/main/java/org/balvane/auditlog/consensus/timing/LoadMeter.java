@@ -126,7 +126,8 @@ public final class LoadMeter {
         long earlierPeakBytes = -negatedPeakBytes.addValue(now, -earlierBytes);
         boolean areWindowsOpening = 2 * byteCount > getPeriodBytes()
                 || getPeriodBytes() > Math.max(2 * earlierPeakBytes, Limits.MAX_SUBMITTED_BUNDLE_BYTES);
-        // Beyond a full block in this time, the limit on the bytes in flight may be the bottleneck, unless the leader's link is.
+        // Beyond a full block in this time, the limit on the bytes in flight may be the bottleneck, unless the leader's
+        // link is.
         boolean areWindowsFull = byteCount >= Limits.MAX_PAYLOAD_BYTES && !uplink.isLeaderSaturated();
         return 2 * transferMillis >= recentMillis || areWindowsFull || areWindowsOpening;
     }
