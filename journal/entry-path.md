@@ -42,12 +42,12 @@ The columns are from two runs. Within the second, the old build took 11.5 and th
 
 ## What explained the gap to the roofline
 
-**A pass over a block costs 0.1 to 0.15 µs per KB, and a dependent read of one entry as much,** because a block of 5 MB is in no cache by the time that the next stage runs. There were fourteen such passes.
+**A pass over a block costs 0.1 to 0.15 µs per KB, and a dependent read of one entry as much,** because a block of 5 MB is in no cache by the time that the next stage runs. There were about a dozen such passes.
 The roofline reuses its buffers, and pays for none.
 
 | Change | Its own gain |
 |---|---|
-| The indexer gets each block at its commit. It had polled a cache that holds one large block, and then read, checked and parsed the blocks again | 0.6 µs of reading, and a fifth of all garbage. **The thread's time did not fall,** since it had been skipping runs: its pacer capped it near this rate |
+| The indexer gets each block at its commit. It had polled a cache that holds one large block, and then read, checked and parsed the blocks again | 0.6 µs of reading, and a fifth of all garbage. **The thread's time did not fall,** since it had been falling behind: it had spent only 40% as long on classifying entries |
 | Batches are reassembled in reused arrays, and a chunk's data is only lent to the replica | 0.24 µs, and a quarter of all garbage |
 | Those two, with lanes in a separate pass | 11.9 to 10.5 in one shard, of which 0.7 in the collector |
 | One pass parses an entry, hashes its data and key, and classifies it (`IndexTerms`). The indexer and the routing check read no plaintext entry again | The indexer 0.94 to 0.32 in a shard. In a loop over cold blocks, 1.45 to 1.15 for both together |
