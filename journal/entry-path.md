@@ -63,7 +63,7 @@ A lent buffer can corrupt a block if the replica keeps it, so the simulator over
 | 135 bytes | 130,000 | 3.05 | 2.65, of which 0.38 in compilers that had not finished |
 | 64 KiB | 550 | 714 | 549 |
 
-With 64 KiB the indexer still took 75 µs, because it was woken only for a complete run, and its queue overflowed before. It is now woken for 2 MiB too.
+With 64 KiB the indexer still took 75 µs, because it was woken only for a complete run, and its queue overflowed before. It is now woken for 2 MiB too, and took 4 µs in a shard of four.
 
 ## What failed
 
