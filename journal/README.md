@@ -83,6 +83,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Latency of one shard in a wide area](wide-area-latency.md)
 - [Processor time per entry](processor-time.md)
 - [Options for processor time, each measured alone](processor-options.md)
+- [What one entry costs a node](entry-path.md)
 - [Faster signature checks](signature-checks.md)
 - [Verifying signatures in batches](batch-verification.md)
 - [JVM options of a node](jvm-options.md)
