@@ -61,6 +61,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Overload in a wide area](overload-control.md)
 - [A follower under overload: not reproduced](follower-under-overload.md)
 - [Admission by drain time](admission-by-drain-time.md)
+- [A starved member, and the onset of an overload](starved-members.md)
 - [Waits with 14 members down or lying](slower-quorum-collapses-the-window.md)
 - [Thousands of producers that connect at once](connection-storms.md)
 - [Names that move, and datagram paths that a firewall blocks](leaving-a-blocked-path.md)
@@ -148,6 +149,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Losses in followed files and syslog](source-losses.md)
 - [The syslog-ng recipe is removed](syslog-ng-recipe-is-removed.md)
 - [The gateway's cost per record, and a bound for its store](gateway-store-rows.md)
+- [The cost of an append through each interface](cost-of-each-interface.md)
 
 ## Queries and verification
 

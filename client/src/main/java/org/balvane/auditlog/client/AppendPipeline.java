@@ -399,6 +399,11 @@ final class AppendPipeline {
                 rejectingMembers = MemberSet.EMPTY;
             }
         }
+        // A query begins with a handshake, and a light producer is neither refused nor held back by its node's uplink.
+        if (window.getSentBytes() >= SendWindow.MIN_LIMIT_BYTES) {
+            long unsignedMillis = unsigned.isEmpty() ? 0 : Futures.getTimeMillis() - unsigned.getFirst().createdMillis;
+            loadQuery.queryNode(link.getConnection(), window.getWaitedMillis() + unsignedMillis);
+        }
     }
 
     private void handleRefusal(int member, long requestId, Response.Refusal refusal) {
@@ -471,12 +476,6 @@ final class AppendPipeline {
             });
         }
         lagDetector.checkLag(window.getWaitedMillis());
-        // A query begins with a handshake, and a light producer is neither refused nor held back by its node's uplink.
-        if (window.getSentBytes() >= SendWindow.MIN_LIMIT_BYTES) {
-            loadQuery.queryNode(
-                    link.getConnection(),
-                    window.getWaitedMillis() + (unsigned.isEmpty() ? 0 : now - unsigned.getFirst().createdMillis));
-        }
         if (findStall() != null) {
             // On busy hosts a handshake takes seconds, in which the receipts often arrive.
             link.dialReplacement(this::leaveStalledNode);

@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 
@@ -34,6 +35,8 @@ final class ClientLoad {
     private static long appendEntries(AuditLogClient client, int entryBytes, double seconds) throws Exception {
         byte[][] texts = new byte[TEXT_COUNT][];
         Arrays.setAll(texts, _ -> generateText(entryBytes));
+        // A client of 71dec37a does not seal by itself.
+        Sealer sealer = client.getConfig().getSealingDirectory().createSealer(client.getShardCount());
         long deadlineNanos = System.nanoTime() + (long) (seconds * 1e9);
         long entryCount = 0;
         CompletableFuture<SavedEntry> last;
@@ -41,7 +44,7 @@ final class ClientLoad {
             byte[] data = texts[(int) (entryCount++ % TEXT_COUNT)].clone();
             ByteBuffer.wrap(data).putLong(RANDOM.nextLong());
             Bytes key = Bytes.fromUtf8("patient-" + (int) Math.pow(PATIENT_COUNT, RANDOM.nextDouble()));
-            last = client.append(new Entry(key, Bytes.wrap(data)));
+            last = client.append(sealer.seal(new Entry(key, Bytes.wrap(data))));
             var _ = last.exceptionally(ClientLoad::exitWithError);
         } while (System.nanoTime() < deadlineNanos);
         last.get();
