@@ -63,6 +63,13 @@ These runs already coded a range 1.25 times as fast as it was written, and not a
 Coding takes 9.5 ns per byte: 38% for 51 parity cells, and 35% for hashing all 68. It allocated 5.7 bytes per byte, in a young generation of 64 MiB.
 Reused buffers cut that to 1.3 after the runs above. Hashing in vector lanes gained nothing that I could measure.
 
+## Lookups in coded ranges
+
+Each match fetched a whole run of up to 1 MiB for its block and another for its proof, and ascending matches started prefetches. A read now fetches only its stripes unless it continues a recent one.
+For 100 of a million small entries, with four nodes and the client on three threads at a load average of 120 to 340, the median of 20 lookups was 1.8 s before, and 0.9 and 1.2 s after.
+The worst were 2.4 s, and 1.8 and 2.1 s. Fetching single stripes for proofs alone gave 2.7 s, so the noise is large. A lookup now moves 11 MB between the nodes.
+**So a p99 of 2 s is not shown for coded ranges,** and it was not tried on a wide-area network or with S3.
+
 ## What is left, in order
 
 1. Measure the p99 on machines with spare cores, with ranges of the default size. Then try a lower priority for the coder, and fewer committed fragments.

@@ -7,17 +7,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LruCache;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the content of coded ranges at offsets, through a cache of 16 decoded runs. A sequential reader has the next
- * runs fetched ahead, since each takes a round trip. Thread-safe. */
+ * runs fetched ahead, since each takes a round trip; any other fetches only the stripes that it needs. Thread-safe. */
 final class ContentReader {
     private static final int CACHED_RUN_COUNT = 16;
 
@@ -26,6 +29,7 @@ final class ContentReader {
     private final Source source;
     private final @Nullable Executor prefetchExecutor;
     private final LruCache<StripeRun, Bytes> runs = new LruCache<>(CACHED_RUN_COUNT);
+    private final LruCache<StripeRun, Boolean> endStripes = new LruCache<>(CACHED_RUN_COUNT);
     private final Map<StripeRun, FutureTask<Bytes>> prefetches = new ConcurrentHashMap<>();
 
     interface Source {
@@ -33,7 +37,7 @@ final class ContentReader {
         void collectCells(StripeRun run, StripeDecoder decoder) throws IOException;
     }
 
-    /** Creates a reader that fetches nothing ahead. */
+    /** Creates a sequential reader that fetches nothing ahead. */
     ContentReader(Source source) {
         this(source, null);
     }
@@ -46,11 +50,18 @@ final class ContentReader {
     /** Throws {@link HistoryUnavailableException} if too few fragments are available. */
     Bytes read(Custody custody, int offset, int length) throws IOException {
         FormatException.checkRange("content offset", offset, 0, custody.contentLength() - length);
+        int stripeBytes = custody.code().getStripeBytes();
+        int lastStripe = (offset + Math.max(0, length - 1)) / stripeBytes;
+        boolean isSequential = isSequential(custody, offset, length);
         Encoder content = new Encoder(length);
         while (content.getLength() < length) {
             int position = offset + content.getLength();
             StripeRun run = StripeRun.findAt(custody, position);
-            Bytes decoded = readRun(run);
+            if (!isSequential && !runs.contains(run)) {
+                int firstStripe = position / stripeBytes;
+                run = new StripeRun(custody, firstStripe, Math.min(run.stripeCount(), lastStripe - firstStripe + 1));
+            }
+            Bytes decoded = isSequential ? readRun(run) : loadRun(run);
             int start = position - run.getContentOffset();
             content.writeRaw(decoded.slice(start, Math.min(decoded.length() - start, length - content.getLength())));
         }
@@ -60,6 +71,19 @@ final class ContentReader {
     RangeStart readStart(Custody custody) throws IOException {
         int length = new Decoder(read(custody, 0, Integer.BYTES)).readU32();
         return Decoder.decode(read(custody, Integer.BYTES, length), RangeStart::readFrom);
+    }
+
+    /** Returns whether a block starts in the stripe in which a recent one ended. A lookup's blocks and a proof's hashes lie far apart. */
+    private boolean isSequential(Custody custody, int offset, int length) throws IOException {
+        if (prefetchExecutor == null || length <= Hash.LENGTH) {
+            return prefetchExecutor == null;
+        }
+        int stripeBytes = custody.code().getStripeBytes();
+        // A header lies between two payloads.
+        boolean isSequential = IntStream.of(offset, Math.max(0, offset - CodeParameters.CELL_BYTES))
+                .anyMatch(start -> endStripes.contains(new StripeRun(custody, start / stripeBytes, 1)));
+        var _ = endStripes.get(new StripeRun(custody, (offset + length - 1) / stripeBytes, 1), () -> true);
+        return isSequential;
     }
 
     private Bytes readRun(StripeRun run) throws IOException {

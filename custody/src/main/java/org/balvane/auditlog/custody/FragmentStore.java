@@ -4,9 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -154,8 +156,16 @@ public final class FragmentStore implements Closeable {
             closeArchive();
             throw new HistoryUnavailableException(
                     HistoryUnavailableException.Reason.DAMAGED,
-                    "the fragment store " + location + " is unavailable: " + e.getCause());
+                    "the fragment store " + location + " is unavailable: "
+                            + describeFailure(Objects.requireNonNull(e.getCause())));
         }
+    }
+
+    /** The message of a file system's failure may be only a path. */
+    private static String describeFailure(Throwable failure) {
+        return failure instanceof FileSystemException || failure.getMessage() == null
+                ? failure.toString()
+                : failure.getMessage();
     }
 
     private Archive openArchive() throws IOException {

@@ -2,11 +2,11 @@ package org.balvane.auditlog.custody;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.history.Custody;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,30 +24,29 @@ class ContentReaderTest {
             }
             shard.certifyAll();
             Custody custody = shard.getNode(0).store.getCatalog().read(0);
-            List<Integer> fetchedOffsets = new ArrayList<>();
+            List<StripeRun> fetchedRuns = new ArrayList<>();
             List<Runnable> prefetches = new ArrayList<>();
             ContentReader.Source source = (run, decoder) -> {
-                fetchedOffsets.add(run.getContentOffset());
+                fetchedRuns.add(run);
                 shard.getNode(0).peers.collectCells(run, decoder);
             };
             ContentReader reader = new ContentReader(source, prefetches::add);
 
-            reader.read(custody, 5 * RUN_BYTES, 1);
-            reader.read(custody, 0, 1);
+            reader.read(custody, 5 * RUN_BYTES, 1000);
+            reader.read(custody, 3 * RUN_BYTES, Hash.LENGTH);
+            reader.read(custody, 3 * RUN_BYTES + Hash.LENGTH, Hash.LENGTH);
+            reader.read(custody, 0, 1000);
+            assertThat(fetchedRuns).extracting(StripeRun::stripeCount).containsExactly(1, 1, 1);
+            reader.read(custody, 1000, RUN_BYTES - 1000);
             assertThat(prefetches).isEmpty();
-
-            reader.read(custody, RUN_BYTES, 1);
-            assertThat(prefetches).hasSize(3);
+            reader.read(custody, RUN_BYTES, 1000);
+            assertThat(prefetches).hasSize(4);
             prefetches.getLast().run();
-            Bytes content = readAll(reader, custody);
+            Bytes content = reader.read(custody, RUN_BYTES, custody.contentLength() - RUN_BYTES);
             prefetches.forEach(Runnable::run);
 
-            assertThat(fetchedOffsets).doesNotHaveDuplicates();
-            assertThat(content).isEqualTo(readAll(new ContentReader(source), custody));
+            assertThat(fetchedRuns).doesNotHaveDuplicates();
+            assertThat(content).isEqualTo(new ContentReader(source).read(custody, RUN_BYTES, content.length()));
         }
-    }
-
-    private static Bytes readAll(ContentReader reader, Custody custody) throws IOException {
-        return reader.read(custody, 0, custody.contentLength());
     }
 }
