@@ -52,6 +52,11 @@ public final class TrainingLoad {
 
     /** The caller deletes the temporary directory. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
+        // Otherwise the threads of the load would keep this process, its nodes and the build running.
+        Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> {
+            System.err.println("auditlog: the training of the node's cache failed: " + failure);
+            Runtime.getRuntime().exit(ExitCode.UNAVAILABLE);
+        });
         PrintStream settingsFiles = System.out;
         // The commands print their results.
         System.setOut(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
