@@ -11,6 +11,8 @@ final class PeerPath {
     /** Clocks drift apart by less than one part in this many, so the least delay is allowed to rise as fast. */
     private static final int CLOCK_DRIFT_DIVISOR = 1000;
 
+    private static final int DETOUR_TOLERANCE_DIVISOR = 8;
+
     private final PeakAverage roundTripMillis = new PeakAverage();
     private final DelayStepDetector stepDetector = new DelayStepDetector();
     private @Nullable Heartbeat newest;
@@ -70,6 +72,7 @@ final class PeerPath {
             double riseMillis = Math.min(driftMillis, (double) Context.TICK_MILLIS / CLOCK_DRIFT_DIVISOR);
             leastRoundTripMillis = Math.min(leastRoundTripMillis + riseMillis, (double) sampleMillis);
             updateRouteDelay(echo, jitterMillis);
+            detectEndOfDetour(echo);
             previousEcho = newestEcho;
             newestEcho = echo;
             newestCounts = counts;
@@ -191,6 +194,23 @@ final class PeerPath {
             reorderedUntilMillis = echo.sentMillis() + (long) decreaseMillis;
         }
         routeDelayMillis = Math.min(routeDelayMillis, (double) getDelayMillis(echo) - leastDelayMillis);
+    }
+
+    /**
+     * A level delay that vanishes between two samples was a longer route, even if too short for the {@link DelayStepDetector}.
+     * A queue would have varied, and then drained gradually.
+     */
+    private void detectEndOfDetour(Heartbeat.Echo echo) {
+        if (newestEcho == null || previousEcho == null) {
+            return;
+        }
+        double detourMillis = getExcessMillis(newestEcho);
+        double toleranceMillis = detourMillis / DETOUR_TOLERANCE_DIVISOR;
+        if (detourMillis > Context.TICK_MILLIS
+                && Math.abs(getExcessMillis(previousEcho) - detourMillis) <= toleranceMillis
+                && getExcessMillis(echo) <= toleranceMillis) {
+            reorderedUntilMillis = Math.max(reorderedUntilMillis, echo.sentMillis() + (long) detourMillis);
+        }
     }
 
     private double getExcessMillis(Heartbeat.Echo echo) {

@@ -84,6 +84,29 @@ class PathSamplingTest {
         assertThat(getSample().queueMillis()).isZero();
     }
 
+    /** Its later packets overtake the earlier ones, which the peer reports as lost. */
+    @Test
+    void endOfALevelDelayIsNoLoss() {
+        reportRounds(6);
+        estimator.startSample(0);
+        for (int peer = 1; peer <= 6; peer++) {
+            report(peer, 300, 10, new PacketCounts(300, 130));
+            report(peer, 400, 10, new PacketCounts(400, 130));
+        }
+        assertThat(getSample().lossRate()).isZero();
+    }
+
+    @Test
+    void lossCountsWhileAQueueDrains() {
+        reportRounds(6);
+        estimator.startSample(0);
+        for (int peer = 1; peer <= 6; peer++) {
+            report(peer, 300, 40, new PacketCounts(300, 130));
+            report(peer, 400, 10, new PacketCounts(400, 130));
+        }
+        assertThat(getSample().lossRate()).isEqualTo(0.15);
+    }
+
     @Test
     void waitForTheProcessorIsNoQueue() {
         reportRounds(6);
@@ -139,13 +162,17 @@ class PathSamplingTest {
 
     /** Echoes the heartbeat of {@code sentMillis}. A bad path adds 60 ms and loses half of its packets. */
     private void report(int peer, int sentMillis, boolean isBad) {
-        long arrivedMillis = sentMillis + (isBad ? 70L : 10L);
+        report(peer, sentMillis, isBad ? 70 : 10, new PacketCounts(sentMillis, isBad ? sentMillis / 2 : 0));
+    }
+
+    private void report(int peer, int sentMillis, long delayMillis, PacketCounts counts) {
+        long arrivedMillis = sentMillis + delayMillis;
         long peerMillis = arrivedMillis + CLOCK_OFFSET_MILLIS;
         Heartbeat.Echo echo = new Heartbeat.Echo(BOOT_ID, sentMillis, peerMillis, 100 * sentMillis);
         estimator.recordHeartbeat(
                 peer,
-                new Heartbeat(2, peerMillis, echo, 0, 0, 0, 0, isBad ? 100 : 9000, false),
-                new PacketCounts(sentMillis, isBad ? sentMillis / 2 : 0),
+                new Heartbeat(2, peerMillis, echo, 0, 0, 0, 0, delayMillis > 10 ? 100 : 9000, false),
+                counts,
                 arrivedMillis + 10);
     }
 }
