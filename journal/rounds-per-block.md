@@ -64,6 +64,10 @@ Latencies are p50 / p99 in ms, from the simulator's resource model at 12,500 ent
 The interval still falls with the square root of the load: 62 ms up to 5,000 entries a second, and 25 ms from 32,000. At 4,000 entries a second that costs 15 ms for a third fewer blocks.
 At 1,000 the busiest node sends 2.40 and 2.53 bytes on two seeds, against 2.66.
 
+A second run, at 12,500 entries a second, alternated the defaults with 25 ms, `k` = 33 and separate batches. The machine had a load average of 150 and the compilers were still busy, so it shows only the direction.
+The defaults cut 13 to 14 blocks a second, since they yield to saturated processors, and the event loop took 152, 160 and 147 ms a second. The other settings cut 29 to 34, took 167, 170 and 192, and once refused 1,894 appends.
+Over the whole run the busiest node sent 1.61 bytes per entry byte. **No idle machine has measured the new defaults.**
+
 ## What the scenarios found
 
 | Finding | Cause | Fix |
