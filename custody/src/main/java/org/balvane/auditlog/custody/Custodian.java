@@ -229,9 +229,7 @@ final class Custodian {
     private void restoreFile(Custody custody, LedgerState state)
             throws IOException, VerificationException, InterruptedException {
         coder.restoreFragment(custody, state);
-        store.publish(
-                store.getLayout().getTemporaryFile(),
-                store.getLayout().getRangeFile(custody.range().number()));
+        store.publishRestoredFile(custody.range().number());
     }
 
     private void voteForNextRange(LedgerState state) throws IOException, VerificationException, InterruptedException {

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.LogSpan;
@@ -46,6 +47,9 @@ public final class RangeStore {
     private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
     private volatile List<LogSpan> lostSpans = List.of();
     private final AssignedFragments fragments;
+
+    /** Rises before and after a held file is replaced. A read that spans that may mix both files, and so proves no damage. */
+    private final AtomicLong replacementCount = new AtomicLong();
 
     interface FileQuery<T> {
         T run(RangeFile file) throws IOException;
@@ -220,9 +224,13 @@ public final class RangeStore {
 
     /** Runs {@code query} on the file of a held range. A failure is a {@link HistoryUnavailableException}, and damage makes it a suspect. */
     <T> T queryFile(Custody custody, FileQuery<T> query) {
+        long startCount = replacementCount.get();
         try {
             return query.run(files.get(custody, () -> openFile(custody)));
         } catch (IOException | FormatException e) {
+            if (replacementCount.get() != startCount) {
+                return queryFile(custody, query);
+            }
             throw reportDamage(custody, e);
         }
     }
@@ -241,10 +249,14 @@ public final class RangeStore {
 
     /** Reads a held range's file from its device, and makes it a suspect if it is damaged. Returns whether it is intact. */
     boolean scrub(Custody custody, HistoryMaintenance.Throttle throttle) throws InterruptedException {
+        long startCount = replacementCount.get();
         try {
             checkStatement(RangeFile.readBack(locateFile(custody), throttle), custody);
             return true;
         } catch (IOException | FormatException e) {
+            if (replacementCount.get() != startCount) {
+                return scrub(custody, throttle);
+            }
             reportDamage(custody, e);
             return false;
         }
@@ -277,6 +289,14 @@ public final class RangeStore {
     Path prepareTemporaryFile() throws IOException {
         disk.createDirectories(layout.directory());
         return layout.getTemporaryFile();
+    }
+
+    /** Makes the temporary file that of range {@code number}. */
+    void publishRestoredFile(long number) throws IOException {
+        int step = isHeld(number) ? 1 : 0;
+        replacementCount.addAndGet(step);
+        publish(layout.getTemporaryFile(), layout.getRangeFile(number));
+        replacementCount.addAndGet(step);
     }
 
     /** Durably renames a synced file. */

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.custody;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.ledger.TestChain;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,6 +137,24 @@ class ChangingHoldersTest {
             shard.stopNode(member);
         }
         assertBlocksReadBack(4);
+    }
+
+    @Test
+    void aScrubOfAFileThatGetsMoreFragmentsMeanwhileReportsNoDamage() throws Exception {
+        growTo(7);
+        shard.appendBlocks(20);
+        shard.certifyAll();
+        TestNode node = shard.getNode(0);
+        Custody custody = node.store.getCatalog().read(shard.getCoded().getCount() - 1);
+        announceChange(0, MemberSet.of(4, 5, 6));
+
+        boolean isIntact =
+                node.store.scrub(custody, _ -> assertThatCode(shard::runNodes).doesNotThrowAnyException());
+
+        assertThat(isIntact).isTrue();
+        assertThat(node.damageReports).isEmpty();
+        assertThat(node.store.queryFile(custody, RangeFile::summary).fragments())
+                .hasSize(2);
     }
 
     private void growTo(int memberCount) throws Exception {
