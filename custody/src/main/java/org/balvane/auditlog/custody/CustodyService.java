@@ -45,6 +45,9 @@ public final class CustodyService implements AutoCloseable {
     /** After a failure of this node's disk or fragment store. */
     private static final Duration FAILURE_PAUSE = Duration.ofSeconds(5);
 
+    /** The text of a lasting problem can change with each attempt. */
+    private static final Duration MIN_WARNING_INTERVAL = Duration.ofSeconds(10);
+
     private static final Logger LOG = LoggerFactory.getLogger(CustodyService.class);
 
     private final RangeStore store;
@@ -65,6 +68,7 @@ public final class CustodyService implements AutoCloseable {
     private volatile long firstSeenMillis;
 
     private String lastProblem = "";
+    private long nextWarningNanos = System.nanoTime();
 
     /** Attaches the coded ranges to {@code log}, and starts {@code index}. Close the service before the log. */
     public CustodyService(
@@ -195,10 +199,13 @@ public final class CustodyService implements AutoCloseable {
             lastProblem = "";
         } catch (HistoryUnavailableException | VerificationException | FormatException e) {
             String problem = String.valueOf(e.getMessage());
-            if (!problem.equals(lastProblem) && !Thread.currentThread().isInterrupted()) {
+            if (!problem.equals(lastProblem)
+                    && System.nanoTime() - nextWarningNanos >= 0
+                    && !Thread.currentThread().isInterrupted()) {
                 LOG.warn("Coded history has to wait: {}", problem);
+                lastProblem = problem;
+                nextWarningNanos = System.nanoTime() + MIN_WARNING_INTERVAL.toNanos();
             }
-            lastProblem = problem;
             boolean isLocalFailure = e instanceof HistoryUnavailableException unavailable
                     && unavailable.getReason() == HistoryUnavailableException.Reason.DAMAGED;
             Thread.sleep(isLocalFailure ? FAILURE_PAUSE : POLL_INTERVAL);
