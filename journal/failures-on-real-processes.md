@@ -14,6 +14,22 @@ On separate machines that work would run beside the event loop. The benchmark th
 | The same again | 504 | 740 | 1,287 | 3,333 | Refused | 605 | 591 | 457 | 681 |
 | 3,000/s, with a cache whose training has faults | 258 | 462 | 1,039 | 1,238 | 876 | 681 | 671 | 377 | 426 |
 
+## Results
+
+Three runs of each build, alternately, at 3,000 entries a second on 32 idle threads; [performance.md](../docs/performance.md#failures) has every figure. 71dec37a ran with the same runner and its own class cache.
+The gain is that of all work since then, most of it on processor time and compilation, and not of this entry's changes alone.
+
+| Median of three runs | No fault | Handover | Killed | Paused | Home node, all | Split, all | 14 down, p99 | Return, p99 | False data, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 71dec37a | 422 | 600 | 698 | 1,088 | 447 | 2,744 | 397 | 559 | 1,636 |
+| Now | 224 | 369 | 491 | 952 | 217 | 2,163 | 311 | 288 | 339 |
+| Goal | | **250** | **400** | **700** | 600 | **2,000** | 500 | 350 | 400 |
+
+One run each missed the last three goals. In the one with 14 down, the schedule had killed the new leader too; it now spares it. The other two were not traced, nor was the remaining wait of a minority's clients in a split.
+
+An earlier comparison at 5,000 entries a second, on a machine that lost 2 to 5 cores to other tenants, saturated both builds. 71dec37a's slowest append was then 665 to 940 for a handover, 1,061 to 4,823 for a killed leader,
+and 1.3 to 11.5 s for a paused one. The one plain run of the build of that time had 530, 1,797 and 985.
+
 ## Traces
 
 | Event | Where the time goes |
@@ -60,14 +76,14 @@ One of its misses is new: with five members, the busiest follower takes the narr
 
 ## The distance to the goals
 
-- **A handover cannot reach 250 here,** since the slowest append without any fault takes 260 to 500. It needs the last block, the term votes and one more block: ten hops.
+- **A handover cannot reach 250 here,** since the slowest append without any fault takes 220. It needs the last block, the term votes and one more block: ten hops.
   Entering the next term on the last block's prepare certificate would save two, but needs a new kind of proof.
 - **A paused leader cannot reach 700** while it keeps its term through a pause of 500: that wait, the entries in flight and six hops are 800.
 - **A killed leader** pays about 100 for the end of its process, and a round trip for [not trusting a reset](connection-reset-deposes-the-leader.md).
 
 ## Left, in order
 
-1. Run the benchmark's events on 45 machines, at peak load.
+1. Run the benchmark's events on 45 machines, at peak load, and 30 minutes of `wan` without a fault.
 2. A wait for the processor of over 200, or a step of 60 in the delay, still counts as congestion, after which the rate regrows slowly. Fix that, and then restore the early pads.
 3. A node that was cut off starts to catch up with a window of 64 KiB, and moved its root only after 2.3 s. `PauseMeter` covers only a paused process.
 4. Suspect a leader whose connection has closed once it has also been silent for two ticks, without waiting for the dial.
