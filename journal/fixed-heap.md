@@ -34,6 +34,7 @@ so the garbage of three seconds piled up. Four members that saw 32 processors we
 
 At 40,000 entries a second in a shard of 45, marking at 62% instead of adaptively saved 6.5% of a node's time, and no refinement 2.7%; both were measured with the larger young generation.
 At 10,000 a second on the `wan` profile, followers had at most 401 MiB and the leader 447, with a profiler. Beside 200 stalled readers, a leader of four had 340.
+An independent tester (a model) overloaded four nodes with entries of 64 KiB and paused one: 450 to 485 MiB, against 492 to 706 before. **One run reached 533,** after an overload with entries of 256 KiB, and was not repeated.
 
 ## Cost and limits
 

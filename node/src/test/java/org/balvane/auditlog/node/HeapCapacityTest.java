@@ -24,15 +24,20 @@ final class HeapCapacityTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4, 32})
     void capacityDoesNotDependOnTheProcessorsOrOnTheCollectorsShareOfTheTime(int processorCount) throws Exception {
-        assertThat(measureMaxCapacity(processorCount, LIVE_MIB)).isLessThanOrEqualTo(MAX_CAPACITY_MIB);
+        assertThat(runWorkload(processorCount, LIVE_MIB).maxMebibytes()).isLessThanOrEqualTo(MAX_CAPACITY_MIB);
     }
 
     @Test
-    void capacityFollowsMoreLiveData() throws Exception {
-        assertThat(measureMaxCapacity(4, 4 * LIVE_MIB)).isBetween(4 * LIVE_MIB, 2 * 4 * LIVE_MIB);
+    void capacityFollowsMoreLiveDataAndReturnsWhenIdle() throws Exception {
+        Capacities capacities = runWorkload(4, 4 * LIVE_MIB);
+
+        assertThat(capacities.maxMebibytes()).isBetween(4 * LIVE_MIB, 2 * 4 * LIVE_MIB);
+        assertThat(capacities.idleMebibytes()).isLessThanOrEqualTo(MAX_CAPACITY_MIB);
     }
 
-    private static int measureMaxCapacity(int processorCount, int liveMebibytes)
+    private record Capacities(int maxMebibytes, int idleMebibytes) {}
+
+    private static Capacities runWorkload(int processorCount, int liveMebibytes)
             throws IOException, InterruptedException {
         List<String> command = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -45,12 +50,14 @@ final class HeapCapacityTest {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
-        return Integer.parseInt(output.lines().toList().getLast());
+        List<String> lines = output.lines().toList().reversed();
+        return new Capacities(Integer.parseInt(lines.get(1)), Integer.parseInt(lines.get(0)));
     }
 
-    /** Takes the live MiB, and prints the highest heap capacity in MiB. */
+    /** Takes the live MiB, and prints the highest heap capacity in MiB and then that of the idle process. */
     static final class Workload {
         private static final long TOTAL_BYTES = 1L << 30;
+        private static final int IDLE_TIMEOUT_SECONDS = 100;
         private static final int GARBAGE_LENGTH = 4096;
 
         private final Queue<byte[]> payloads = new ArrayDeque<>();
@@ -58,8 +65,14 @@ final class HeapCapacityTest {
         private final Random random = new Random(1);
         private long liveBytes;
 
-        void main(String[] arguments) {
+        void main(String[] arguments) throws InterruptedException {
             System.out.println(passPayloads(Long.parseLong(arguments[0]) << 20) >> 20);
+            payloads.clear();
+            Runtime runtime = Runtime.getRuntime();
+            for (int second = 0; second < IDLE_TIMEOUT_SECONDS && runtime.totalMemory() >> 20 > MAX_CAPACITY_MIB; second++) {
+                Thread.sleep(1000);
+            }
+            System.out.println(runtime.totalMemory() >> 20);
         }
 
         private long passPayloads(long maxLiveBytes) {
