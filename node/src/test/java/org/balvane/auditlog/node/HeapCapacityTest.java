@@ -69,7 +69,9 @@ final class HeapCapacityTest {
             System.out.println(passPayloads(Long.parseLong(arguments[0]) << 20) >> 20);
             payloads.clear();
             Runtime runtime = Runtime.getRuntime();
-            for (int second = 0; second < IDLE_TIMEOUT_SECONDS && runtime.totalMemory() >> 20 > MAX_CAPACITY_MIB; second++) {
+            for (int second = 0;
+                    second < IDLE_TIMEOUT_SECONDS && runtime.totalMemory() >> 20 > MAX_CAPACITY_MIB;
+                    second++) {
                 Thread.sleep(1000);
             }
             System.out.println(runtime.totalMemory() >> 20);
