@@ -73,6 +73,7 @@ Over the whole run the busiest node sent 1.61 bytes per entry byte. **No idle ma
 | Finding | Cause | Fix |
 |---|---|---|
 | Ten narrow members in a bare quorum carried 4,000 to 4,760 of 5,000 entries a second, with a p99 of 1 to 3 s, before these changes too. The test had passed on its one seed | A block's burst at their downlinks passed for congestion, since only half of its transmission time was excused. Their pacing rates fell to a third of their links | All of it is excused: 4,910 to 4,960, and 500 ms, on four seeds. Shorter chunks, of 4 or 6 packets, gave 4,340 to 4,790 |
+| After that fix, one of four seeds still fell to 1,500 a second, with empty links | Three nodes had learned a random loss of 0 from their best 30 of 44 paths. With only 30 left, the true 2% passed for congestion at any rate | A node forgets that estimate when a quarter of its paths are gone: 4,890 to 4,970 a second and 380 to 750 ms on eight seeds |
 | A backlog drained more slowly after a change of leader | The outage lowers the measured throughput, which lengthened the interval | A leader that takes over a load has the shortest interval for 2 s |
 | One or two of six seeds still handed over after a delay of 60 ms at the new leader, as before | When the delay ended, packets overtook each other and were reported as lost. That loss confirmed a bottleneck, which is left in steps of 1% | A level delay that vanishes at once ends the loss sample (`PeerPath`). None of 12 seeds hands over; one has a second election |
 | A configured interval of 125 ms held ten members to 4,500 entries a second, and complaints replaced every leader | A block has at most a third of the window, and 192 KiB per chunk | Full blocks do not wait for it. Raising the window's share alone failed with four members |

@@ -86,6 +86,10 @@ public final class CongestionController {
     private double randomPacketCount;
 
     private double randomLossCount;
+
+    /** The most paths from which a sample of those sums has selected the best. */
+    private int maxPathCount;
+
     private double step;
     private boolean isCongested;
 
@@ -103,6 +107,19 @@ public final class CongestionController {
      */
     public boolean isSaturated() {
         return isCapacityKnown() && !isDelayConstant && 2 * (isCongested ? sendRate : usedRate) > rate;
+    }
+
+    /**
+     * Takes the number of paths from which samples select the best. With far fewer, they show more of the same random loss,
+     * which would pass for congestion at any rate.
+     */
+    void setPathCount(int pathCount) {
+        if (4 * pathCount < 3 * maxPathCount) {
+            randomPacketCount = 0;
+            randomLossCount = 0;
+            maxPathCount = 0;
+        }
+        maxPathCount = Math.max(maxPathCount, pathCount);
     }
 
     void setCompetitiveRate(long newCompetitiveRate) {

@@ -127,6 +127,7 @@ public final class Uplink {
 
             // Followers complain about a leader's backlog unless it sends about a third of their rate.
             controller.setCompetitiveRate(isLeading() ? estimator.getPeerRate() / 2 : 0);
+            controller.setPathCount(estimator.countPeers(_ -> true));
             // The next sample must show the effect of a decrease, and not its cause again.
             boolean hasRateFallen = controller.finishRound(
                     now - roundStartMillis, roundBytes, peakRate, sample, arePeersSaturated || isLeaderSaturated());

@@ -171,6 +171,17 @@ class CongestionControllerTest {
                 .isEqualTo(isDecreaseExpected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"44, true", "40, true", "30, false"})
+    void randomLossOfTheBestPathsIsForgottenWhenFewPathsAreLeft(int pathCount, boolean isDecreaseExpected) {
+        controller.setPathCount(44);
+        finishUnlimitedRounds(CAPACITY, 0);
+        congest();
+        controller.setPathCount(pathCount);
+        assertThat(finishRound(CAPACITY, new PathSample(0, 0.025, 1000, CAPACITY, 50)))
+                .isEqualTo(isDecreaseExpected);
+    }
+
     @Test
     void saturatedPeersLowerTheQueueThreshold() {
         assertThat(controller.finishRound(200, 200 * CAPACITY, CAPACITY, createSample(11, CAPACITY), true))
