@@ -62,16 +62,29 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
         return new FragmentInventory(decoder.readList("holding", MAX_HOLDING_COUNT, Holding::readFrom));
     }
 
-    /** Lists the files of a stopped node. It opens only those at the ends of each run with one epoch and the same fragments. */
-    public static FragmentInventory read(Path dataDirectory, @Nullable FragmentStore store) throws IOException {
+    /**
+     * Lists the files of a stopped node.
+     *
+     * @param verifiesContent whether to read every file and leave out the damaged ones. Otherwise it opens only those at the ends of each
+     *     run with one epoch and the same fragments
+     */
+    public static FragmentInventory read(Path dataDirectory, @Nullable FragmentStore store, boolean verifiesContent)
+            throws IOException {
         CodedLayout layout = CodedLayout.of(dataDirectory);
         NavigableSet<Long> numbers = layout.listAllNumbers();
         if (store != null) {
             numbers.addAll(store.listAllNumbers());
         }
         List<Holding> holdings = new ArrayList<>();
-        addHoldings(List.copyOf(numbers), number -> RangeLocation.of(layout, store, number), holdings);
-        RangeFile pending = findFile(new RangeLocation.Local(layout.getPendingFile()));
+        LongFunction<RangeLocation> locate = number -> RangeLocation.of(layout, store, number);
+        addHoldings(
+                numbers.parallelStream()
+                        .filter(number -> !verifiesContent || isIntact(locate.apply(number)))
+                        .toList(),
+                locate,
+                holdings);
+        RangeLocation pendingLocation = new RangeLocation.Local(layout.getPendingFile());
+        RangeFile pending = isIntact(pendingLocation) ? findFile(pendingLocation) : null;
         if (pending != null && numbers.ceiling(pending.getCustody().range().number()) == null) {
             holdings.add(Holding.of(pending));
         }
@@ -152,6 +165,18 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
         } else if (numbers.size() > 1) {
             addHoldings(numbers.subList(0, numbers.size() / 2), locate, holdings);
             addHoldings(numbers.subList(numbers.size() / 2, numbers.size()), locate, holdings);
+        }
+    }
+
+    private static boolean isIntact(RangeLocation location) {
+        try {
+            RangeFile.readBack(location, _ -> {});
+            return true;
+        } catch (IOException | FormatException _) {
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while reading " + location, e);
         }
     }
 

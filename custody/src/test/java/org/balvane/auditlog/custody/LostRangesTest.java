@@ -55,6 +55,22 @@ class LostRangesTest {
     }
 
     @Test
+    void aFragmentWithDamagedCellsDoesNotCount() throws Exception {
+        RangeDescriptor range = readRange(2);
+        Path file = shard.getNode(1).store.getLayout().getRangeFile(2);
+        byte[] content = Files.readAllBytes(file);
+        content[0] ^= 1;
+        Files.write(file, content);
+
+        assertThat(findLostSpans(1, 3))
+                .containsExactly(
+                        new LogSpan(range.firstHeight(), range.lastHeight(), range.firstIndex(), range.endIndex()));
+
+        assertThat(FragmentInventory.read(shard.getDirectory(3), null, false))
+                .isEqualTo(FragmentInventory.read(shard.getDirectory(3), null, true));
+    }
+
+    @Test
     void codingAndChangesGoOnPastARecordedLoss() throws Exception {
         RangeDescriptor first = readRange(1);
         RangeDescriptor last = readRange(2);
@@ -129,7 +145,9 @@ class LostRangesTest {
         List<FragmentInventory> inventories = new ArrayList<>();
         for (int member : members) {
             inventories.add(Decoder.decode(
-                    FragmentInventory.read(shard.getDirectory(member), null).encode(), FragmentInventory::readFrom));
+                    FragmentInventory.read(shard.getDirectory(member), null, true)
+                            .encode(),
+                    FragmentInventory::readFrom));
         }
         return FragmentInventory.findLostSpans(inventories, chain.getState().getRanges());
     }

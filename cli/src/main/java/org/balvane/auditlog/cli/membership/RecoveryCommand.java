@@ -73,7 +73,13 @@ public final class RecoveryCommand {
             name = "report",
             description = "Writes the end of the log that the data directory proves, and lists the fragments.")
     void writeReport(
-            @Mixin NodeOption node, @Option(names = "--output", required = true, paramLabel = "FILE") Path output)
+            @Mixin NodeOption node,
+            @Option(names = "--output", required = true, paramLabel = "FILE") Path output,
+            @Option(
+                            names = "--trust-fragments",
+                            description =
+                                    "Do not read the fragments, which can take hours. If damaged ones hide a lost range, coding stops until another recovery.")
+                    boolean trustsFragments)
             throws IOException, VerificationException {
         ConfigurationChain chain = GenesisFile.read(node.getGenesisFile());
         int shard = node.readSettings().shard();
@@ -81,7 +87,7 @@ public final class RecoveryCommand {
         if (log != null) {
             log.verify(chain, shard);
         }
-        FragmentInventory fragments = readFragments(node, chain);
+        FragmentInventory fragments = readFragments(node, chain, !trustsFragments);
         if (log == null && fragments.holdings().isEmpty()) {
             printLine(node.getDataDirectory() + " proves nothing, so no report was written");
             return;
@@ -193,12 +199,13 @@ public final class RecoveryCommand {
                 + point.block().term());
     }
 
-    private static FragmentInventory readFragments(NodeOption node, ConfigurationChain chain) throws IOException {
+    private static FragmentInventory readFragments(NodeOption node, ConfigurationChain chain, boolean verifiesContent)
+            throws IOException {
         NodeSettings settings = node.readSettings();
 
         try (FragmentStore store = settings.resolveStores(node.settingsFile)
                 .createFragmentStore(chain.getOrigin(settings.shard()), settings.member())) {
-            return FragmentInventory.read(node.getDataDirectory(), store);
+            return FragmentInventory.read(node.getDataDirectory(), store, verifiesContent);
         }
     }
 
