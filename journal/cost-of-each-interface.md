@@ -17,7 +17,10 @@ Each figure is the median and the range of the µs per record, over 4 to 7 s aft
 | `append`, with its start | 62 (40-74) | 58 (43-76) | 77 (51-140) | 84 (72-89) | 2,446 (1,420-2,571) | 1,350 (1,166-1,779) |
 | Java client, sealed | | 20 (18-21) | | 32 (28-35) | | 310 (301-392) |
 
-The program that used the client of 71dec37a did not seal, so its figures are left out. Posts cost far more here than in earlier runs on Xeons, for both builds; that was not traced.
+In those runs the program did not seal with the client of 71dec37a, so its figures are left out. Afterwards both builds ran at the same time on four busy Xeon cores, with entries of 1 KiB. **The sealing client has gained nothing:**
+19.0, 18.3 and 18.4 µs against 18.7, 17.7 and 17.5, and `append` took 44 and 45 against 39 and 40. Both now also classify each entry for the index.
+
+Posts cost far more here than in earlier runs on Xeons, for both builds; that was not traced.
 
 ## Changes
 
@@ -65,5 +68,5 @@ see that, so it cannot yield. The other now answers 503 at its first conflict af
 ## Left, in order
 
 1. One thread for each shard's spool, signing and receipts. It was not built: the three threads' own hand-overs are about 5% of the profile.
-2. `append` of 1 KiB was slower than in 71dec37a in two of three short runs.
+2. Trace why `append` of 1 KiB costs an eighth more than in 71dec37a.
 3. Sealing calls `stat` for each entry, 4% of the Java client, so that a removed recipient takes effect at once.

@@ -69,9 +69,12 @@ A second developer (a model) checked this argument. In the model, the backlog dr
 Light producers no longer dial a standby, and none dials one while its event loop has a backlog of dials. 5,040 producers in one process and seven nodes, on four busy cores for each run, with only the first of these changes: 99% were back after 51 and 52 s, against 42 and 42 s
 without it. The nodes alone needed 16 to 25 s of that to start. **The goal of 30 s is missed.** Both builds also made one more handshake for each late producer, to ask for its node's load, which a light producer no longer does.
 
+Three runs with all changes, beside work at a higher priority, were worse after the restart: 60 s, 92% after 60 s, and 19% after 50 s. In the last, the producers' process got under half a core. The first two started in 39 and 36 s without a failed append.
+So these runs neither show a gain nor rule out a regression.
+
 ## Left, in order
 
-1. Repeat the overload on separate machines. A standby is chosen by its round trip, and should also be current.
+1. Repeat the connection storm on idle cores, beside 88b972a4, and the overload on separate machines. A standby is chosen by its round trip, and should also be current.
 2. Several producers of one member take their shared queue for latency: 4.6 s with two and 8 s with ten in the model, where it was 2.0 and 6.4 s. The model has one queue, and the leader takes turns, so real processes may do better.
 3. A gateway's spool cannot refuse what it has stored in the first 1.5 s of an overload.
 4. Find out why a node's pacing rate falls so far under loss that its sending does not cause.
