@@ -79,6 +79,8 @@ Over the whole run the busiest node sent 1.61 bytes per entry byte. **No idle ma
 | A configured interval of 125 ms held ten members to 4,500 entries a second, and complaints replaced every leader | A block has at most a third of the window, and 192 KiB per chunk | Full blocks do not wait for it. Raising the window's share alone failed with four members |
 | On processors 67 times slower than the reference, 2 of 24 seeds have an election, before and after | The leader's event loop never drains: heartbeats, repeated votes and forwards fill it | **None.** Repeating commit and checkpoint votes only to peers that lack their block gave 4 of 60, and with rarer heartbeats 5 of 60. Both were dropped; the first is a commit and its revert |
 
+The seeded campaign then ran 3,000 new seeds, mostly with 4 and 7 members, and 400 with 22, where relays wait for their votes. None failed. No safety rule or message changed, so neither did the model.
+
 ## Not built
 
 | Idea | Why not |
@@ -99,6 +101,6 @@ The vector kernel is under half of their time. Cache misses in the tables take 1
 ## Left, in order
 
 1. Measure the interval's curve on 45 machines. An idle processor wakes more slowly than a busy one, so a block, and a batch, probably cost more there.
-2. The election on extremely slow processors.
+2. The election on extremely slow processors. Its test passes only because none of its eight seeds is among the 7%.
 3. A home node could send its bundles once per block, just before the leader cuts it. The leader receives 240 batches of them per block.
 4. One inversion for all signatures of a batch, instead of one for eight: under 1% of a node.
