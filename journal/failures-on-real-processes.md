@@ -83,8 +83,12 @@ One of its misses is new: with five members, the busiest follower takes the narr
 
 ## Left, in order
 
-1. Run the benchmark's events on 45 machines, at peak load, and 30 minutes of `wan` without a fault.
-2. A wait for the processor of over 200, or a step of 60 in the delay, still counts as congestion, after which the rate regrows slowly. Fix that, and then restore the early pads.
-3. A node that was cut off starts to catch up with a window of 64 KiB, and moved its root only after 2.3 s. `PauseMeter` covers only a paused process.
-4. Suspect a leader whose connection has closed once it has also been silent for two ticks, without waiting for the dial.
-5. The narrow leader of five members, above.
+1. **A candidate that is catching up should decline at once,** by suspecting its own term, which followers already act on. On 45 machines a paused leader cost 3.2 to 4 s, because its successor was starved,
+   10 s behind and still eligible. Check that a quorum in which every eligible member lags still elects one.
+2. A wait for the processor of over 200, or a step of 60 in the delay, counts as congestion, after which the rate regrows slowly. In
+   `sweep --members 16 --link 1000 --load 1 --skew 0.92 --rate 12500 --fault successor_delayed --seconds 4 --no-recovery --seed 12`, an honest successor logs 50 entries a block, every member escalates, and it is
+   deposed after 1.9 s. Fix that, and then restore the early pads.
+3. Run 30 minutes of `wan` without a fault on real processes.
+4. A node that was cut off starts to catch up with a window of 64 KiB, and moved its root only after 2.3 s. `PauseMeter` covers only a paused process.
+5. Suspect a leader whose connection has closed once it has also been silent for two ticks, without waiting for the dial.
+6. The narrow leader of five members, above.
