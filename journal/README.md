@@ -123,6 +123,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Rolling upgrades](rolling-upgrades.md)
 - [Groundwork for members who join and leave](changing-voters.md)
 - [Members who join and leave: one pending configuration](pending-configurations.md)
+- [Checking the promises while the members change](changes-under-load.md)
 - [Disaster recovery by ordinary consensus](disaster-recovery.md)
 - [What a disaster recovery loses: readers, withheld blocks and coded ranges](losses-after-a-recovery.md)
 - [Ceremony files on each member's own nodes](ceremony-files-on-own-nodes.md)

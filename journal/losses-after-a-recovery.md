@@ -33,7 +33,7 @@ they already signed a new certificate for an archive's checkpoint, and now do so
 | Lost ranges become full copies again | Rejected on paper. A gap can only be fetched from a checkpoint, so its coded neighbours would be fetched and deleted in a loop |
 | **Reports list their fragments, and the recovery point lists the spans with too few** | Chosen. Nodes treat them as gaps, and delete nothing in them |
 
-A report opens only the ends of each run of files with one epoch, so it needs no catalog and works for a fragment store whose disk is gone. If no catalog survives, `recovery start` rebuilds it from the certificates in the log.
+A report takes its spans from the files themselves, so it needs no catalog and works for a fragment store whose disk is gone. If no catalog survives, `recovery start` rebuilds it from the certificates in the log.
 
 ## The model
 
