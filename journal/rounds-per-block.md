@@ -66,7 +66,10 @@ At 1,000 the busiest node sends 2.40 and 2.53 bytes on two seeds, against 2.66.
 
 A second run, at 12,500 entries a second, alternated the defaults with 25 ms, `k` = 33 and separate batches. The machine had a load average of 150 and the compilers were still busy, so it shows only the direction.
 The defaults cut 13 to 14 blocks a second, since they yield to saturated processors, and the event loop took 152, 160 and 147 ms a second. The other settings cut 29 to 34, took 167, 170 and 192, and once refused 1,894 appends.
-Over the whole run the busiest node sent 1.61 bytes per entry byte. **No idle machine has measured the new defaults.**
+Over the whole run the busiest node sent 1.61 bytes per entry byte. No idle machine has measured the interval's curve.
+
+With all changes of the same day, one pair of runs on 45 machines with the same leader gave 0.46 core at peak against 71dec37a's 0.71, a p50 of 162 ms against 189, and 1.59 bytes per entry byte. At 1,000 entries a second it was 0.23 core against 0.51.
+Their hosts withheld 0.7 core on average. **The targets of 0.29 and 0.15 core, and of a fifth less at the median, are missed.** By the costs above, even blocks 62 ms apart would save only another 35 ms a second at peak.
 
 ## What the scenarios found
 
