@@ -78,3 +78,4 @@ So these runs neither show a gain nor rule out a regression.
 2. Several producers of one member take their shared queue for latency: 4.6 s with two and 8 s with ten in the model, where it was 2.0 and 6.4 s. The model has one queue, and the leader takes turns, so real processes may do better.
 3. A gateway's spool cannot refuse what it has stored in the first 1.5 s of an overload.
 4. Find out why a node's pacing rate falls so far under loss that its sending does not cause.
+5. On 45 machines at peak, a stall of 3 to 4 s was followed by 2,420 refusals. The stall probably counts as the first of the admission limit's three periods; that was not traced.
