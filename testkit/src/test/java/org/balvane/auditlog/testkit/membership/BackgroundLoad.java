@@ -5,6 +5,7 @@ import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +15,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
-import org.balvane.auditlog.testkit.PlaintextClients;
 
 /** Appends about 100 entries a second over all shards, and writes their receipts. Any failed append fails the test. */
 final class BackgroundLoad implements AutoCloseable {
@@ -30,9 +32,13 @@ final class BackgroundLoad implements AutoCloseable {
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
     BackgroundLoad(Path clientFile, Path receiptsFile) {
+        this(clientFile, receiptsFile, ClientOptions.DEFAULT.timeout());
+    }
+
+    BackgroundLoad(Path clientFile, Path receiptsFile, Duration timeout) {
         Thread.ofPlatform().start(() -> {
             try {
-                appendUntilStopped(clientFile, receiptsFile);
+                appendUntilStopped(clientFile, receiptsFile, timeout);
                 finished.complete(true);
             } catch (Exception e) {
                 finished.completeExceptionally(e);
@@ -63,9 +69,11 @@ final class BackgroundLoad implements AutoCloseable {
         finished.join();
     }
 
-    private void appendUntilStopped(Path clientFile, Path receiptsFile) throws Exception {
+    private void appendUntilStopped(Path clientFile, Path receiptsFile, Duration timeout) throws Exception {
         ReceiptJson json = new ReceiptJson();
-        try (AuditLogClient client = PlaintextClients.openClient(clientFile);
+        try (AuditLogClient client = AuditLogClient.open(
+                        ClientConfig.read(clientFile),
+                        ClientOptions.DEFAULT.withPlaintext(true).withTimeout(timeout));
                 OutputStream output = Files.newOutputStream(receiptsFile)) {
             while (!stopped.get()) {
                 List<CompletableFuture<SavedEntry>> batch = new ArrayList<>();

@@ -7,6 +7,7 @@ import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +31,9 @@ import tools.jackson.databind.json.JsonMapper;
 class CodedDisasterIT {
     private static final int BATCH_ENTRY_COUNT = 100;
 
+    /** Every node is stopped while the runbook's commands run, so an append must outlast them. */
+    private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
+
     @TempDir
     private Path directory;
 
@@ -49,7 +53,7 @@ class CodedDisasterIT {
         int[] survivors = IntStream.range(memberCount / 2, memberCount).toArray();
         Path receipts = directory.resolve("receipts.jsonl");
         long receiptCount;
-        try (BackgroundLoad load = new BackgroundLoad(path.getMember(0).getClientFile(), receipts)) {
+        try (BackgroundLoad load = new BackgroundLoad(path.getMember(0).getClientFile(), receipts, OUTAGE_TIMEOUT)) {
             waitUntilCoded(BATCH_ENTRY_COUNT);
             runbook.loseDisks(IntStream.range(0, memberCount / 2).toArray());
             assertThat(runbook.orderRestart(survivors)).doesNotContain("fragments");
