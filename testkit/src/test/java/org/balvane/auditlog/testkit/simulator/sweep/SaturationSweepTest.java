@@ -140,6 +140,14 @@ final class SaturationSweepTest {
         }
     }
 
+    @Test
+    @ExpectedFailure(message = "term-changes")
+    void overloadOfExtremelySlowProcessorsEndsNoTermOnAnySeed() {
+        for (long seed = 9; seed <= 80; seed++) {
+            assertThat(runOnSlowProcessors(0.015, seed).findFailures()).doesNotContain("term-changes");
+        }
+    }
+
     /** The narrowing loses a second of the busiest member's forwards, which the leader must request in several parts. */
     @ParameterizedTest
     @ValueSource(longs = {12, 13, 15})
@@ -164,11 +172,7 @@ final class SaturationSweepTest {
 
     @Test
     void backlogOfALeaderChangeDrainsDespiteADelayAtTheSuccessor() {
-        RunOptions options = createShortRun(4);
-        options.entriesPerSecond = Capacity.PEAK_ENTRIES_PER_SECOND;
-        options.fault = Fault.SUCCESSOR_DELAYED;
-
-        SweepResult result = SweepRun.runCase(new SweepCase(Variant.NARROW, 16, 1000, 70, 2, 70, 1, 0.92, 1), options);
+        SweepResult result = runWithDelayedSuccessor(1);
 
         assertThat(result.electionCount() + result.handoverCount())
                 .as("%s", result)
@@ -176,6 +180,17 @@ final class SaturationSweepTest {
         assertThat(result.latencies().all().getPercentile(99))
                 .as("%s", result.timeline())
                 .isLessThan(2000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "term changes of seed")
+    void successorKeepsItsTermAfterItsDelayRises() {
+        for (long seed = 12; seed <= 48; seed++) {
+            SweepResult result = runWithDelayedSuccessor(seed);
+            assertThat(result.electionCount() + result.handoverCount())
+                    .as("term changes of seed %d", seed)
+                    .isOne();
+        }
     }
 
     @Test
@@ -286,6 +301,13 @@ final class SaturationSweepTest {
         options.entriesPerSecond = 1000;
         options.processorSpeed = processorSpeed;
         return SweepRun.runCase(new SweepCase(Variant.PROCESSOR, 16, 100, 70, 2, 70, 1.5, 1, seed), options);
+    }
+
+    private static SweepResult runWithDelayedSuccessor(long seed) {
+        RunOptions options = createShortRun(4);
+        options.entriesPerSecond = Capacity.PEAK_ENTRIES_PER_SECOND;
+        options.fault = Fault.SUCCESSOR_DELAYED;
+        return SweepRun.runCase(new SweepCase(Variant.NARROW, 16, 1000, 70, 2, 70, 1, 0.92, seed), options);
     }
 
     private static SweepCase createShallowQueueCase(long seed) {
