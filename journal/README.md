@@ -102,6 +102,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [What the compilers cost a new node](warm-start.md)
 - [A heap that only live data enlarges](fixed-heap.md)
 - [Four hops and cheaper blocks, on 45 machines](four-hops-on-45-machines.md)
+- [Fewer batches, coding and failures, on 45 machines](fewer-batches-on-45-machines.md)
 
 ## Storage and history
 
@@ -158,6 +159,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [A lookup scans every shard, and its verdict lists each omission](lookup-verdicts.md)
 - [A search is a lookup with criteria, and the gateway indexes agents by itself](searching-events.md)
 - [Export and audits continue from a small file](incremental-export-and-audit.md)
+- [Answers that were empty, merged or slow without saying so](silent-answers.md)
 - [Offline verification at 500 MB/s per core](offline-verification.md)
 - [An independent verifier](independent-verifier.md)
 
@@ -168,6 +170,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [The fault runner](fault-runner.md)
 - [The load generator](load-generator.md)
 - [The independent promise check](promise-check.md)
+- [An hour under faults, and twelve shards on one machine](soak.md)
 
 ## Documentation
 

@@ -1,0 +1,1 @@
+# An hour under faults, and twelve shards on one machine
