@@ -52,6 +52,11 @@ The first two runs killed every third member. The others killed the 14 machines 
 - **A member's appends suffer while its restarted node catches up,** in four of five runs. In the last new run the refusals came while the JVM started beside the generator, before the node listened. The others were not traced.
 - **A paused leader cost 3 to 4 s twice.** Once the next candidate was a starved node that did not win its election. The other time the term changed after 1.2 s, and that node won; the rest was not traced.
 
+## The p99 on one machine rose
+
+On 32 idle threads this code has a p99 of 382 to 441 ms, although the machine is no longer saturated. Builds from before [the longer interval and the lower parity](rounds-per-block.md) had 250 to 288, and 203, 225 and 426.
+Those were not alternating runs, and the simulator predicted only 25 ms more. Bisect this first: the parity, `k` and the client's new window are the likely causes.
+
 ## Left, in order
 
 1. A candidate that lags should decline at once, and a restarted node should start to fetch at once.
