@@ -11,7 +11,7 @@ and checks every receipt against the log. Every 5 s a gateway appends 20 events,
 
 ## The first run failed
 
-It shared three cores with builds, and ended after 59 minutes. Four of its 28 rounds had failed appends, 248 to 5,067. The script did not yet print their causes. In the one that I examined no node had refused anything,
+It shared three cores with builds, and ended after 59 minutes. Four of its 27 rounds had failed appends, 248 to 5,067. The script did not yet print their causes. In the one that I examined no node had refused anything,
 and a cold cluster on busy cores refused as `overloaded` in the client. So I suspect a starved generator, and did not prove it.
 
 | Find | Fix |
