@@ -67,3 +67,18 @@ Nine pauses per row at 2,500/s. The time runs from the hedge to the receipts of 
 | Both | 270 | 200 to 435 |
 
 The warm-up gave the best times and by far the worst, probably when a loss ended BBR's start-up at a low rate. It is the commit "Warm the standby connection with saved bundles, and join resent bundles", and its revert.
+
+## A test that expected no hedge on a busy machine
+
+`HedgingIT` failed in CI with one hedge by a follower's producer during a leader's pause. With three copies on six busy cores, three of five runs failed alike. Two defects of the test explain it:
+
+- A descheduled follower is silent, and while receipts are late, some 40 ms suffice for a hedge. All 73 hedges in the first runs' logs had that reason or a real pause.
+- The tests shared their producers. One that still avoided its home node could be using the leader, and rightly left it.
+
+The failed assertion left the leader paused. Two later tests took a second of the four nodes down and got no receipt, as they must.
+
+| Option | Verdict |
+|---|---|
+| Hedge only if the standby has a newer checkpoint | Not built. A shard with one producer adds none until its idle block, so that hedge would come up to 750 ms later. And a follower can be descheduled after the election too |
+| A longer silence, only in the test | Not built. It would hide a node that answers no status request during a sync or an election |
+| **New producers, at home before the fault, and up to ten trials of which one must have no hedge** | Chosen. Scheduling only adds hedges. It misses a defect that causes hedges only sometimes; `HedgingTest` checks the decision in single trials |
