@@ -122,6 +122,29 @@
             <AUDITLOG_PORT_RANGE>${integration.port.range}</AUDITLOG_PORT_RANGE>
           </environmentVariables>
         </configuration>
+        <executions>
+          <execution>
+            <id>default</id>
+            <configuration>
+              <excludedGroups>exclusive</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- These need most of the machine: beside other forks, they would starve them and be starved. -->
+          <execution>
+            <id>exclusive</id>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+            <configuration>
+              <groups>exclusive</groups>
+              <forkCount>1</forkCount>
+              <runOrder>alphabetical</runOrder>
+              <reportNameSuffix>exclusive</reportNameSuffix>
+              <summaryFile>${project.build.directory}/failsafe-reports/exclusive-summary.xml</summaryFile>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -11,6 +11,7 @@ import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
 import org.balvane.auditlog.testkit.faults.system.Sandbox;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,7 @@ final class FaultScheduleIT {
     }
 
     /** These schedules set their own member count, load and network, and state the throughput that they expect. */
+    @Tag("exclusive")
     @ParameterizedTest
     @ValueSource(strings = {"narrow-links", "narrow-follower-links", "shared-links"})
     void saturatedLinksCauseNoElectionAndNoCollapse(String name) throws Exception {
