@@ -103,6 +103,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [A heap that only live data enlarges](fixed-heap.md)
 - [Four hops and cheaper blocks, on 45 machines](four-hops-on-45-machines.md)
 - [Fewer batches, coding and failures, on 45 machines](fewer-batches-on-45-machines.md)
+- [The release on 540 nodes](release-on-540-nodes.md)
 
 ## Storage and history
 
@@ -142,7 +143,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Exactly one entry per record and key over HTTP](http-records.md)
 - [The gateway merges only what its sender identifies](gateway-identity-is-stated.md)
 - [One rule decides whether a gateway's data directory lost its history](gateway-store-continuity.md)
-- [A standby gateway](gateway-failover.md)
+- [A standby gateway](gateway-failover.md), and [one that returns late](late-primary-repeats-retried-request.md)
 - [One delivery for the gateway and `append`](one-delivery-for-gateway-and-append.md)
 - [An append returns a disclosure, which the gateway reads back from the log](disclosed-appends.md)
 - [One extractor finds the patients, and the stored bytes state the server](patient-extractor.md)

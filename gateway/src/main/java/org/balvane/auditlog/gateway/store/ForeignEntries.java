@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * later entry of the peer makes it conflict. So no timing or partition lets both save an entry (journal/gateway-failover.md). Thread-safe.
  */
 final class ForeignEntries {
-    /** How far an import reads back. */
+    /** How far an import reads back from the time at which the queue took its oldest unsaved entry. */
     private static final Duration RETRY_WINDOW = Duration.ofMinutes(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(ForeignEntries.class);
@@ -149,7 +149,7 @@ final class ForeignEntries {
 
     private long findFirstIndex() throws IOException, VerificationException, InterruptedException {
         long windowIndex =
-                context.client().findFirstIndexSince(shard, System.currentTimeMillis() - RETRY_WINDOW.toMillis());
+                context.client().findFirstIndexSince(shard, queue.readBacklogStartMillis() - RETRY_WINDOW.toMillis());
         discardIndexesOfLostLog();
         return Math.max(windowIndex, Math.max(readImportedEnd(), queue.readAppendedEnd()));
     }

@@ -37,6 +37,7 @@ final class ShardQueue {
     private final SpoolRows rows;
     private final Bytes appendedEndKey;
     private final MissingReceipts missingReceipts;
+    private final BacklogStart backlogStart;
 
     private final AdmissionLimit admission = new AdmissionLimit();
     /** As the client counts them. */
@@ -68,6 +69,7 @@ final class ShardQueue {
         durableEnd = rows.getEndNumber();
         queuedBytes.set(rows.getRecoveredByteCount() + (durableEnd - savedEnd) * ShardDelivery.ENTRY_OVERHEAD_BYTES);
         appendedEndKey = Progress.encodeKey("appended-end", spool, shard);
+        backlogStart = new BacklogStart(database, Progress.encodeKey("backlog-start", spool, shard), durableEnd);
     }
 
     int getSpool() {
@@ -108,7 +110,13 @@ final class ShardQueue {
     /** Adds {@code entry} to {@code batch}. It is sent after {@link ShardDelivery#preparePublication}. */
     Position add(Database.Batch batch, Entry entry) {
         queuedBytes.addAndGet(entry.getEncodedLength() + ShardDelivery.ENTRY_OVERHEAD_BYTES);
+        backlogStart.recordEntry(batch, rows.getEndNumber(), getSavedEnd().number());
         return rows.addEntry(batch, entry);
+    }
+
+    /** Returns a Unix time before which none of the unsaved entries was taken. */
+    long readBacklogStartMillis() {
+        return isSavedAt(getDurableEnd()) ? System.currentTimeMillis() : backlogStart.readMillis();
     }
 
     /** Counts {@code entry} as offered, and returns whether the shard is too overloaded to save it in time. */

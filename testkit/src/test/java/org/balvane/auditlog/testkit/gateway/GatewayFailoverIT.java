@@ -23,12 +23,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.RecoveryRunbook;
+import org.balvane.auditlog.testkit.faults.system.Shim;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,18 @@ final class GatewayFailoverIT {
 
     @Test
     void restartedPrimarySkipsWhatTheStandbyHasSavedOfItsSpool() throws Exception {
+        expectRestartedPrimaryToSkipSavedEntries(List.of());
+    }
+
+    @Test
+    void primaryThatReturnsAnHourLaterSkipsWhatTheStandbyHasSavedOfItsSpool() throws Exception {
+        ExternalPrograms.requireProgram("cc", "gcc");
+        Shim shim = new Shim(root.resolve("shim"), 1);
+        shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
+        expectRestartedPrimaryToSkipSavedEntries(shim.getCommandPrefix(0));
+    }
+
+    private void expectRestartedPrimaryToSkipSavedEntries(List<String> restartCommandPrefix) throws Exception {
         try (GatewayProcess primary = createGateway(0, "primary").start();
                 GatewayProcess standby = createGateway(1, "standby").start()) {
             assertThat(postRecords(primary, 1).statusCode()).isEqualTo(200);
@@ -150,7 +165,7 @@ final class GatewayFailoverIT {
             waitUntil(
                     "the standby saves", () -> postRecords(standby, 1, 2, 4, 6).statusCode() == 200);
 
-            primary.start();
+            primary.start(restartCommandPrefix);
             waitUntil("the primary saves", () -> postRecords(primary, 6, 7).statusCode() == 200);
             assertThat(primary.readOwnEntries(KEY))
                     .map(record ->

@@ -135,6 +135,11 @@ final class GatewayProcess implements AutoCloseable {
     }
 
     GatewayProcess start() throws Exception {
+        return start(List.of());
+    }
+
+    /** {@code commandPrefix} has the words that run the gateway's command. */
+    GatewayProcess start(List<String> commandPrefix) throws Exception {
         ProcessBuilder builder = Auditlog.createProcess("gateway", "--config", getSettingsFile());
         if (logsNodeChanges) {
             builder.environment()
@@ -143,7 +148,8 @@ final class GatewayProcess implements AutoCloseable {
                             "-Dorg.slf4j.simpleLogger.log.org.balvane.auditlog.client.AppendLink=debug",
                             (inherited, added) -> inherited + " " + added);
         }
-        List<String> command = new ArrayList<>(builder.command());
+        List<String> command = new ArrayList<>(commandPrefix);
+        command.addAll(builder.command());
         if (System.getProperty("user.name").equals("root") && !mayReadAnyFile) {
             ExternalPrograms.requireProgram("setpriv", "util-linux");
             command.addAll(0, List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"));

@@ -1,0 +1,16 @@
+# A gateway that returned late saved a retried request twice
+
+**Problem.** An independent tester killed a pair's primary with a spooled request, retried at the standby, and started the primary 11 minutes later. It saved the request again, with no gap entry.
+The import of the peer's entries began 10 minutes before *now*, but the spooled entry was older. A long outage of the shard took the same path.
+
+**Fix.** Each queue stores a time before which it took none of its unsaved entries (`BacklogStart`), and the import begins 10 minutes before that.
+
+| Option | Verdict |
+|---|---|
+| Drop the window, and read from the last imported index | A gateway that was down for a week with an empty spool would read that week for nothing |
+| A time in each spool row | A new row format |
+| Store the time at which the queue was last empty | A busy queue never is, and a disaster recovery discards the indexes that otherwise bound the read |
+| Also end the read 10 minutes after the newest spooled entry | The peer can have saved its retry much later, after an outage of its own |
+| **Advance the time once per round trip** | Chosen: one more key in a batch that is written anyway |
+
+The cost is a read of the log that grows with the downtime, if the spool is not empty. `GatewayFailoverIT` restarts the primary with its clock an hour ahead.
