@@ -4,14 +4,17 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Limits a queue of entries to what its shard saves in time, once entries have arrived faster than receipts for several periods
- * in a row. Only a receipt ends a period, so an outage is one period, and neither its backlog nor a burst causes a refusal
- * (journal/admission-by-drain-time.md). Thread-safe.
+ * in a row. Only a receipt ends a period, so a stall is one period. The count starts again after the first stall, so neither its backlog nor
+ * a burst causes a refusal (journal/admission-by-drain-time.md, journal/restarts-under-load.md). Thread-safe.
  */
 public final class AdmissionLimit {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
     private static final long MIN_PERIOD_MILLIS = 500;
     private static final int OVERLOADED_PERIOD_COUNT = 3;
+
+    /** A period of this length had no receipt for at least {@link #MIN_PERIOD_MILLIS}. */
+    private static final long STALLED_PERIOD_MILLIS = 2 * MIN_PERIOD_MILLIS;
     /** How long an entry may wait for the send window, which adds about as much again. */
     private static final long MAX_DRAIN_MILLIS = 1000;
     /** No limit begins while a new entry would get its receipt within this time. */
@@ -26,6 +29,7 @@ public final class AdmissionLimit {
     private long periodStartMillis;
     private long savedBytes;
     private int growingPeriodCount;
+    private boolean hasStalledWhileGrowing;
     private double previousMillisPerByte;
 
     public AdmissionLimit() {
@@ -52,9 +56,9 @@ public final class AdmissionLimit {
         if (periodMillis < MIN_PERIOD_MILLIS) {
             return;
         }
-        growingPeriodCount = offeredBytes.sumThenReset() > savedBytes && queuedBytes > 0 && !isWarmingUp
-                ? growingPeriodCount + 1
-                : 0;
+        countPeriod(
+                offeredBytes.sumThenReset() > savedBytes && queuedBytes > 0 && !isWarmingUp,
+                periodMillis >= STALLED_PERIOD_MILLIS);
         double millisPerByte = (double) periodMillis / Math.max(1, savedBytes);
         // A paused process gets its receipts in bursts, so one period can understate the rate.
         double leastMillisPerByte = Math.min(millisPerByte, previousMillisPerByte);
@@ -68,6 +72,13 @@ public final class AdmissionLimit {
         limitBytes = isOverloaded ? sentBytes + savedBytes * MAX_DRAIN_MILLIS / periodMillis : UNLIMITED;
         periodStartMillis = nowMillis;
         savedBytes = 0;
+    }
+
+    /** Further stalls count while the queue keeps growing, because an overloaded shard may give all its receipts in rare bursts. */
+    private void countPeriod(boolean isGrowing, boolean isStalled) {
+        boolean isFirstStall = isStalled && !hasStalledWhileGrowing;
+        growingPeriodCount = isGrowing && !isFirstStall ? growingPeriodCount + 1 : 0;
+        hasStalledWhileGrowing = isGrowing && (hasStalledWhileGrowing || isStalled);
     }
 
     /** Returns how many bytes the queue may hold, or {@link #UNLIMITED}. */

@@ -3,6 +3,8 @@ package org.balvane.auditlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue in virtual time, whose shard saves a fixed number of bytes per step. */
 final class AdmissionLimitTest {
@@ -61,6 +63,36 @@ final class AdmissionLimitTest {
         runLoad(60_000, 80, 100, 200);
         assertThat(refusedBytes).isZero();
         assertThat(queuedBytes).isZero();
+    }
+
+    /** The queue grows slightly before the stall, and the send window needs a second to open after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 1500, 3000})
+    void stallWithASlowResumptionCausesNoRefusal(int stallMillis) {
+        runLoad(5000, 100, 100, 200);
+        runLoad(1000, 100, 95, 200);
+        runLoad(stallMillis, 100, 0, 200);
+        runLoad(1100, 100, 50, 200);
+        runLoad(5000, 100, 300, 200);
+        assertThat(refusedBytes).isZero();
+        assertThat(queuedBytes).isZero();
+    }
+
+    @Test
+    void overloadAfterAStallIsLimitedWithinThreePeriods() {
+        runLoad(5000, 100, 100, 200);
+        runLoad(2000, 100, 0, 200);
+        runLoad(1550, 100, 50, 200);
+        assertThat(limit.getLimitBytes()).isLessThan(queuedBytes);
+    }
+
+    @Test
+    void overloadWithRareBurstsOfReceiptsIsLimited() {
+        for (int burst = 0; burst < 4; burst++) {
+            runLoad(1200, 300, 0, 50);
+            runLoad(STEP_MILLIS, 300, 2500, 50);
+        }
+        assertThat(limit.getLimitBytes()).isLessThan(queuedBytes);
     }
 
     @Test
