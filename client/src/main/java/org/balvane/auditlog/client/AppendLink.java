@@ -172,7 +172,7 @@ final class AppendLink {
         disconnect();
     }
 
-    /** Moves back to the home node if it is no longer avoided, takes appends and has caught up. */
+    /** Moves back to the home node if it is no longer avoided, and passes its {@link HomeProbation}. */
     void probeHome() {
         int home = selector.getHome();
         if (connection == null || connection.getMember() == home || probingHome || selector.isAvoided(home)) {
@@ -180,7 +180,7 @@ final class AppendLink {
         }
         probingHome = true;
         shard.handle(
-                selector.connectTo(home).thenCompose(opened -> AvailabilityProbe.start(shard, opened)),
+                selector.connectTo(home).thenCompose(opened -> HomeProbation.start(shard, opened)),
                 opened -> {
                     probingHome = false;
                     adopt(opened);

@@ -2,7 +2,6 @@ package org.balvane.auditlog.client;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
 
@@ -41,11 +40,10 @@ final class AvailabilityProbe {
     }
 
     private void requestStatus() {
-        CertifiedCheckpoint newest = shard.getVerified().getNewestCheckpoint(shard.getShard());
+        long knownHeight = shard.getNewestHeight();
         shard.handle(
                 connection.call(new Request.GetStatus(), NodeStatus.class),
-                status -> handleStatus(
-                        status, newest == null ? 0 : newest.checkpoint().height()),
+                status -> handleStatus(status, knownHeight),
                 error -> fail(NodeSelector.Failure.classify(error), error));
     }
 

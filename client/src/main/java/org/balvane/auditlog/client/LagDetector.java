@@ -12,7 +12,7 @@ import org.balvane.auditlog.transport.api.Request;
  */
 final class LagDetector {
     /** Several times the difference between healthy nodes in a wide area. */
-    private static final long MAX_LAG_MILLIS = 300;
+    static final long MAX_LAG_MILLIS = 300;
     /** Bundles that are saved sooner cause no comparison. Also the pause between two comparisons. */
     private static final long SLOW_RECEIPT_MILLIS = 400;
     /** A single pause of the node is left to the {@link Hedger}. */

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.MemberSet;
@@ -79,6 +80,12 @@ final class ShardContext {
 
     MemberSet getVoters() {
         return verified.getConfigurations().getNewest().getVoters();
+    }
+
+    /** Returns the height of the newest checkpoint that this client has verified, or 0. */
+    long getNewestHeight() {
+        CertifiedCheckpoint newest = getVerified().getNewestCheckpoint(getShard());
+        return newest == null ? 0 : newest.checkpoint().height();
     }
 
     int getFaultLimit() {
