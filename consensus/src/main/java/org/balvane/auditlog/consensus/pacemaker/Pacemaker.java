@@ -7,6 +7,7 @@ import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.HealthClock;
+import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.recovery.Recovery;
@@ -251,7 +252,7 @@ public final class Pacemaker {
             if (isCandidateSilent && health.isRunning()) {
                 return TermEndCause.CANDIDATE_SILENT;
             }
-            if (isPeer && terms.findSuspicion(candidate) != null) {
+            if ((isPeer && terms.findSuspicion(candidate) != null) || isTooFarBehindToLead(candidate)) {
                 return TermEndCause.CANDIDATE_UNAVAILABLE;
             }
         } else if (peers.hasRestartedSince(candidate, election.candidacy().bootId())) {
@@ -274,6 +275,20 @@ public final class Pacemaker {
             case STARTING -> TermEndCause.TERM_START_NOT_CHECKPOINTED;
             case RUNNING -> TermEndCause.NO_PROGRESS;
         };
+    }
+
+    /**
+     * A candidate must fetch every block up to the highest lock before it wins. One that lags declines, and its peers act for one that is
+     * too far behind to know it or to vote. After f + 1 failed terms any candidate gets its timeout (journal/restarts-under-load.md).
+     */
+    private boolean isTooFarBehindToLead(int candidate) {
+        if (candidate < 0
+                || timeouts.getRun().termCount() > context.getCommittee().getFaultLimit()) {
+            return false;
+        }
+        return candidate == context.self
+                ? progress.classify(tree.getRootHeight()) != PeerState.CURRENT
+                : progress.getPeers(PeerState.CATCHING_UP).contains(candidate);
     }
 
     /** A node casts no term vote in the term that it has recovered, but the others' votes name its new boot. */

@@ -6,10 +6,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.consensus.message.DisseminationMessage;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed leader is replaced as soon as its failure can be told from a pause. */
@@ -24,6 +28,28 @@ class FailoverScenarioTest {
     @Test
     void silentLeaderIsReplacedWithinASecond() {
         assertThat(measureLongestWait(scenario.shard::crash)).isLessThan(1000);
+    }
+
+    /** Without a restart the candidate declines itself. After one it cannot vote yet, and its peers act for it. */
+    @ParameterizedTest
+    @CsvSource({"false, 1000", "true, 3000"})
+    void candidateThatLagsIsSkippedWithoutATimeout(boolean isRestarted, int lagMillis) {
+        int candidate = scenario.shard.getNextCandidates(1).toArray()[0];
+        scenario.network.setFilter((_, recipient, message) -> recipient != candidate
+                || !(message instanceof DisseminationMessage || message instanceof PayloadReply));
+        scenario.runFor(lagMillis);
+        if (isRestarted) {
+            scenario.shard.crash(candidate);
+            scenario.shard.start(candidate);
+            scenario.runFor(500);
+        }
+        assertThat(scenario.shard.getNextCandidates(1)).containsExactly(candidate);
+
+        MemberSet failing = MemberSet.of(scenario.shard.getLeader()).with(candidate);
+        assertThat(measureLongestWait(failing, scenario.shard::kill)).isLessThan(700);
+        assertThat(scenario.getStatus(scenario.shard.getLeader()).recentTermChanges())
+                .extracting(TermChange::cause)
+                .contains(TermEndCause.CANDIDATE_UNAVAILABLE);
     }
 
     @Test
