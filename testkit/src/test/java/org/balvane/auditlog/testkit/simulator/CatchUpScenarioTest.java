@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.PayloadReply;
@@ -92,6 +94,48 @@ class CatchUpScenarioTest {
         scenario.runFor(1000);
 
         assertThat(lagsAtChunks).isNotEmpty().allMatch(lag -> lag < 160);
+    }
+
+    @Test
+    void restartedNodeRequestsAWholeRangeBeforeItsFirstPayloadArrives() {
+        Scenario scenario = new Scenario(createPeakLoadSettings(7));
+        int returning = scenario.getFollower();
+        scenario.runFor(1000);
+        scenario.shard.crash(returning);
+        scenario.runFor(5000);
+        Set<Long> requestedHeights = new HashSet<>();
+        scenario.network.setFilter((sender, _, message) -> {
+            if (sender == returning && message instanceof PayloadRequest request) {
+                requestedHeights.add(request.height());
+            }
+            return !(message instanceof PayloadReply);
+        });
+
+        scenario.shard.start(returning);
+        scenario.waitUntil(() -> !requestedHeights.isEmpty());
+        scenario.runFor(200);
+
+        assertThat(requestedHeights).hasSizeGreaterThan(8);
+    }
+
+    /** A task takes 25 ms on average, so one task per block would take 5 s. */
+    @Test
+    void nodeWithSlowTasksValidatesItsBacklogInRuns() {
+        Settings settings = Scenario.createSettings(7);
+        settings.bundleIntervalMillis = 20;
+        settings.retainedBlockCount = 10_000;
+        settings.maxComputeMillis = 50;
+        Scenario scenario = new Scenario(settings);
+        int returning = scenario.getFollower();
+        scenario.shard.crash(returning);
+        long backlogHeight = scenario.shard.getNewestHeader().height() + 200;
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() >= backlogHeight);
+
+        scenario.shard.start(returning);
+        long elapsedMillis = scenario.waitUntil(() -> getHeight(scenario, returning) >= backlogHeight);
+
+        Scenario.printMeasurement("200 blocks with tasks of 25 ms, ms", elapsedMillis);
+        assertThat(elapsedMillis).isLessThan(200 * 25 / 2);
     }
 
     @Test
