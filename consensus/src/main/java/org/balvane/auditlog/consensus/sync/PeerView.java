@@ -63,6 +63,12 @@ final class PeerView implements RequestScheduler.Network {
                 && estimator.getLoopDelayMillis() < RequestWindow.JITTER_MILLIS;
     }
 
+    @Override
+    public boolean isOnlyEventLoopSlow() {
+        return estimator.getLoopDelayMillis() >= RequestWindow.JITTER_MILLIS
+                && estimator.computeInboundQueueMillis() < MAX_IDLE_QUEUE_MILLIS;
+    }
+
     /** Returns the time after which a message that a peer sent unasked is late. */
     long getLateMillis() {
         return RequestWindow.computeLateMillis(2 * Math.max(0, estimator.getHopMillis() - estimator.getWorkMillis()));

@@ -109,15 +109,12 @@ final class RangeSync {
         if (extendsLinked) {
             tree.trackRange(range, sender);
             rangedHeight = last.height();
-            scheduler.raiseWindow(estimateBytesPerSecond(headers));
+            scheduler.recordShardRate(estimateBytesPerSecond(headers));
         }
         head.accept(range.last());
     }
 
-    /**
-     * Returns the payload that the shard saved in one second of {@code headers}, or all of it if they cover less. A link on which this
-     * node can follow the shard carries that in a second, so the window need not grow to it from one block (journal/restarts-under-load.md).
-     */
+    /** Returns the payload that the shard saved in one second of {@code headers}, or all of it if they cover less. */
     private static long estimateBytesPerSecond(List<BlockHeader> headers) {
         long durationMillis = headers.getLast().summary().timeMillis()
                 - headers.getFirst().summary().timeMillis();

@@ -55,6 +55,10 @@ final class ReplyTimes {
         }
     }
 
+    boolean hasLargeSample() {
+        return !large.newest.isEmpty();
+    }
+
     void clear() {
         if (!all.newest.isEmpty()) {
             all = new Samples();

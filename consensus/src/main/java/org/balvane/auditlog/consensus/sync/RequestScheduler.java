@@ -36,6 +36,9 @@ final class RequestScheduler<K> {
 
         /** Returns whether heartbeats arrive without queueing, in this node's downlink or before its event loop. */
         boolean isInboundPathIdle();
+
+        /** Returns whether heartbeats queue before this node's event loop, and not in its downlink. */
+        boolean isOnlyEventLoopSlow();
     }
 
     /**
@@ -91,6 +94,7 @@ final class RequestScheduler<K> {
     private final SourceSelector sources;
     private final Map<K, Item> items = new LinkedHashMap<>();
     private long openBytes;
+    private long shardBytesPerSecond;
     private long repliedMillis = Long.MIN_VALUE;
     private long nextDueMillis;
     private boolean isWindowLimiting;
@@ -111,7 +115,12 @@ final class RequestScheduler<K> {
         }
         nextDueMillis = Long.MAX_VALUE;
         if (demands.isEmpty() && items.isEmpty()) {
+            shardBytesPerSecond = 0;
             return nextDueMillis;
+        }
+        if (network.isOnlyEventLoopSlow()) {
+            // Replies are late whatever the window is, and with a smaller one this node would only fall further behind.
+            window.raiseTo(shardBytesPerSecond);
         }
         MemberSet usable = network.getUsablePeers();
         long hedgedBytes = 0;
@@ -153,6 +162,17 @@ final class RequestScheduler<K> {
     void raiseWindow(long byteCount) {
         if (!isWindowLimiting) {
             window.raiseTo(byteCount);
+        }
+    }
+
+    /**
+     * Takes the load of the shard that this node is behind. A link on which it can follow the shard carries {@code bytesPerSecond} in a
+     * second, so the window need not grow to that from one block (journal/restarts-under-load.md).
+     */
+    void recordShardRate(long bytesPerSecond) {
+        shardBytesPerSecond = bytesPerSecond;
+        if (!replyTimes.hasLargeSample()) {
+            window.raiseTo(bytesPerSecond);
         }
     }
 

@@ -30,6 +30,7 @@ final class DownloadModel implements RequestScheduler.Network {
     IntToLongFunction serviceMillis = _ -> 1;
     double megabitsPerSecond;
     boolean isSizeKnown = true;
+    boolean isEventLoopSlow;
 
     /** Only items this close to the lowest missing one are requested, as a memory budget would have it. */
     int lookaheadCount = 100;
@@ -74,6 +75,15 @@ final class DownloadModel implements RequestScheduler.Network {
 
     @Override
     public boolean isInboundPathIdle() {
+        return !isEventLoopSlow && isLinkIdle();
+    }
+
+    @Override
+    public boolean isOnlyEventLoopSlow() {
+        return isEventLoopSlow && isLinkIdle();
+    }
+
+    private boolean isLinkIdle() {
         return linkIdleMillis - nowMillis < 10;
     }
 

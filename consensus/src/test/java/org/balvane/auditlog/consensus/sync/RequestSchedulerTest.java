@@ -39,6 +39,40 @@ class RequestSchedulerTest {
     }
 
     @Test
+    void shardRateOpensTheWindowOnlyBeforeTheLinkIsMeasured() {
+        DownloadModel model = new DownloadModel(44, 25, 50);
+        model.addItems(5000, BLOCK_BYTES);
+        model.runFor(10);
+        model.scheduler.recordShardRate(4 * BLOCK_BYTES);
+        model.runFor(10);
+        assertThat(model.requests).hasSize(4);
+
+        model.runFor(10_000);
+        model.maxQueueMillis = 0;
+        model.scheduler.recordShardRate(40 * BLOCK_BYTES);
+        model.runFor(5000);
+        assertThat(model.maxQueueMillis).isLessThan(computeQueueLimitMillis(model, 50));
+    }
+
+    @Test
+    void slowEventLoopDoesNotShrinkTheWindowBelowTheShardRate() {
+        DownloadModel model = new DownloadModel(44, 1000, 50);
+        long bytesPerSecond = 40 * BLOCK_BYTES;
+        model.scheduler.recordShardRate(bytesPerSecond);
+        model.addItems(5000, BLOCK_BYTES);
+        model.runFor(500);
+
+        SplittableRandom random = new SplittableRandom(1);
+        model.isEventLoopSlow = true;
+        model.serviceMillis = _ -> random.nextInt(200, 600);
+        model.runFor(2000);
+        long startBytes = model.deliveredBytes;
+        model.runFor(2000);
+
+        assertThat((model.deliveredBytes - startBytes) / 2).isGreaterThan(bytesPerSecond * 3 / 2);
+    }
+
+    @Test
     void windowShrinksWhenTheLinkNarrows() {
         DownloadModel model = new DownloadModel(44, 220, 50);
         model.addItems(5000, BLOCK_BYTES);
