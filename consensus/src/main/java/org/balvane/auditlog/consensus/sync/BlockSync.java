@@ -57,13 +57,16 @@ final class BlockSync {
     List<RequestScheduler.Demand<ItemKey>> findDemands() {
         List<PendingBlock> missing = new ArrayList<>();
         long precedingBytes = 0;
+        long maxLength = 0;
         long knownHeight = tree.getRootHeight();
         boolean mayFollowCheckpoint = false;
         for (PendingBlock block : tree.getBlocks()) {
             if (block.findHeader() != null) {
-                // Headers arrive backwards. Each unknown lower block may be as long, and have a checkpoint.
+                // Headers arrive backwards. Each unknown lower block may be the longest so far, and have a checkpoint.
                 mayFollowCheckpoint |= block.getHeight() > knownHeight + 1;
-                precedingBytes += Math.max(1, block.getHeight() - knownHeight) * block.getPayloadLength();
+                maxLength = Math.max(maxLength, block.getPayloadLength());
+                long unknownCount = Math.max(0, block.getHeight() - knownHeight - 1);
+                precedingBytes += unknownCount * maxLength + block.getPayloadLength();
                 knownHeight = block.getHeight();
             }
             if (isMissing(block) && isNeeded(block) && isInReach(block, precedingBytes, mayFollowCheckpoint)) {
