@@ -141,7 +141,6 @@ final class SaturationSweepTest {
     }
 
     @Test
-    @ExpectedFailure(message = "term-changes")
     void overloadOfExtremelySlowProcessorsEndsNoTermOnAnySeed() {
         for (long seed = 9; seed <= 80; seed++) {
             assertThat(runOnSlowProcessors(0.015, seed).findFailures()).doesNotContain("term-changes");
