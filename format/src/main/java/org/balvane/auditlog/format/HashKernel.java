@@ -65,7 +65,6 @@ final class HashKernel {
         for (int pass = 0; pass < 4; pass++) {
             shuffleLanes(words, pass % 2 * MATRIX_LENGTH, (pass + 1) % 2 * MATRIX_LENGTH);
         }
-        expandLanes(words);
         mixLanes(state, words);
     }
 
@@ -80,22 +79,6 @@ final class HashKernel {
         }
     }
 
-    private static void expandLanes(int[] words) {
-        for (int index = MATRIX_LENGTH; index < ROUND_COUNT * LANE_COUNT; index += LANE_COUNT) {
-            IntVector early = IntVector.fromArray(SPECIES, words, index - 15 * LANE_COUNT);
-            IntVector late = IntVector.fromArray(SPECIES, words, index - 2 * LANE_COUNT);
-            early.lanewise(ROR, 7)
-                    .lanewise(XOR, early.lanewise(ROR, 18))
-                    .lanewise(XOR, early.lanewise(LSHR, 3))
-                    .add(IntVector.fromArray(SPECIES, words, index - 16 * LANE_COUNT))
-                    .add(IntVector.fromArray(SPECIES, words, index - 7 * LANE_COUNT))
-                    .add(late.lanewise(ROR, 17)
-                            .lanewise(XOR, late.lanewise(ROR, 19))
-                            .lanewise(XOR, late.lanewise(LSHR, 10)))
-                    .intoArray(words, index);
-        }
-    }
-
     private static void mixLanes(int[] state, int[] words) {
         IntVector a = IntVector.fromArray(SPECIES, state, 0);
         IntVector b = IntVector.fromArray(SPECIES, state, LANE_COUNT);
@@ -106,6 +89,22 @@ final class HashKernel {
         IntVector g = IntVector.fromArray(SPECIES, state, 6 * LANE_COUNT);
         IntVector h = IntVector.fromArray(SPECIES, state, 7 * LANE_COUNT);
         for (int round = 0; round < ROUND_COUNT; round++) {
+            // The message schedule and the rounds are each one chain of dependent instructions, so they overlap in one
+            // loop.
+            int index = MATRIX_LENGTH + round * LANE_COUNT;
+            if (index < ROUND_COUNT * LANE_COUNT) {
+                IntVector early = IntVector.fromArray(SPECIES, words, index - 15 * LANE_COUNT);
+                IntVector late = IntVector.fromArray(SPECIES, words, index - 2 * LANE_COUNT);
+                early.lanewise(ROR, 7)
+                        .lanewise(XOR, early.lanewise(ROR, 18))
+                        .lanewise(XOR, early.lanewise(LSHR, 3))
+                        .add(IntVector.fromArray(SPECIES, words, index - 16 * LANE_COUNT))
+                        .add(IntVector.fromArray(SPECIES, words, index - 7 * LANE_COUNT))
+                        .add(late.lanewise(ROR, 17)
+                                .lanewise(XOR, late.lanewise(ROR, 19))
+                                .lanewise(XOR, late.lanewise(LSHR, 10)))
+                        .intoArray(words, index);
+            }
             IntVector t1 = IntVector.fromArray(SPECIES, words, round * LANE_COUNT)
                     .add(ROUND_CONSTANTS[round])
                     .add(h)
