@@ -26,14 +26,15 @@ final class RangeCoder {
     /** For a range that is coded on time. All members code it at once, so a burst would delay a quorum. */
     private static final int MIN_BYTES_PER_SECOND = 8 << 20;
 
-    /** A range is coded this much faster than it was written, which leaves time for its certificate. */
-    private static final double MIN_SPEEDUP = 1.25;
+    /** A range is coded in this share of the time in which it was written, which leaves the rest for its certificate. */
+    private static final double CODING_SHARE = 0.8;
 
     private final LogHistory history;
     private final RangeStore store;
     private final PeerSource peers;
     private final AssistedRepair assistedRepair;
     private Pacer pacer = new Pacer(BYTES_PER_SECOND);
+    private long workStartNanos;
 
     /** The state after the last range that was coded from the log. */
     private @Nullable LedgerState replayed;
@@ -42,15 +43,16 @@ final class RangeCoder {
     private byte[] blockBuffer = new byte[0];
 
     RangeCoder(LogHistory history, RangeStore store, PeerSource peers) {
-        this.history = history;
+        this.history = history.createUncachedView();
         this.store = store;
         this.peers = peers;
         assistedRepair = new AssistedRepair(store, peers);
     }
 
-    /** Replays and codes this node's blocks into the temporary file, which is then synced and read back. */
+    /** Codes this node's blocks into the temporary file, which is then synced and read back. */
     Custody codeOwnCopy(RangeWriter.Target target, long firstHeight, long lastHeight, LedgerState newest)
             throws IOException, VerificationException, InterruptedException {
+        setRate(BYTES_PER_SECOND);
         LedgerState state = replayUpTo(firstHeight - 1, newest);
         List<CertifiedRange> runs = new ArrayList<>();
         for (long height = firstHeight;
@@ -63,12 +65,17 @@ final class RangeCoder {
                 .flatMap(run -> run.getHeaders().stream())
                 .limit(lastHeight - firstHeight + 1)
                 .toList();
-        pacer = new Pacer(chooseRate(state.getHeader(), headers, newest));
-        try (RangeWriter writer = createWriter(target, RangeStart.of(state))) {
+        setRate(chooseRate(state.getHeader(), headers, newest));
+        RangeStart start = RangeStart.of(state);
+        // The next range starts with the state after this one, so only the blocks of the last segment need a replay.
+        state = skipToSegmentStart(state, lastHeight, newest);
+        try (RangeWriter writer = createWriter(target, start, headers.getLast().treeSize())) {
             for (long height = firstHeight; height <= lastHeight; height++) {
                 Block block = readOwnBlock(height);
                 writer.appendBlock(block);
-                state = state.apply(block, Validation.TRUSTED);
+                if (height > state.getHeader().height()) {
+                    state = state.apply(block, Validation.TRUSTED);
+                }
             }
             Custody custody = readBack(writer.finish(runs));
             replayed = state;
@@ -96,24 +103,31 @@ final class RangeCoder {
         }
     }
 
+    /** Returns the lowest rate that finishes a range before the next one is due, up to the rate of a backlog. */
+    static long chooseRate(long byteCount, long durationMillis, long lateMillis) {
+        long codingMillis = (long) (durationMillis * CODING_SHARE);
+        return Math.clamp(
+                byteCount * 1000 / Math.max(1, codingMillis - lateMillis),
+                lateMillis < codingMillis ? MIN_BYTES_PER_SECOND : BYTES_PER_SECOND,
+                Math.max(BYTES_PER_SECOND, byteCount * 1000 / codingMillis));
+    }
+
     private static long chooseRate(BlockHeader parent, List<BlockHeader> headers, LedgerState newest) {
         HistoryPolicy policy = HistoryPolicy.find(newest.getConfigurations().getNewest());
+        long startMillis = parent.summary().timeMillis();
         long endMillis = headers.getLast().summary().timeMillis();
-        long durationMillis =
-                Math.max(LedgerState.WINDOW_MILLIS, endMillis - parent.summary().timeMillis());
+        long durationMillis = Math.max(LedgerState.WINDOW_MILLIS, endMillis - startMillis);
         // The first range has the log time 0 before it.
-        boolean isOnTime = policy != null
-                && parent.summary().timeMillis() > 0
-                && !policy.isDue(
-                        endMillis + durationMillis, newest.getHeader().summary().timeMillis());
-        long byteCount = headers.stream().mapToLong(RangeBlocks::getCodedLength).sum();
-        return Math.max(isOnTime ? MIN_BYTES_PER_SECOND : BYTES_PER_SECOND, (long)
-                (MIN_SPEEDUP * byteCount * 1000 / durationMillis));
+        long lateMillis = policy == null || startMillis == 0
+                ? durationMillis
+                : Math.max(0, newest.getHeader().summary().timeMillis() - endMillis - policy.fullCopyMillis());
+        return chooseRate(
+                headers.stream().mapToLong(RangeBlocks::getCodedLength).sum(), durationMillis, lateMillis);
     }
 
     private Custody restoreFromPeers(RangeWriter.Target target, Custody custody, LedgerState newest)
             throws IOException, VerificationException, InterruptedException {
-        pacer = new Pacer(BYTES_PER_SECOND);
+        setRate(BYTES_PER_SECOND);
         RangeHeaders headers = peers.fetchHeaders(custody.range(), newest);
         if (assistedRepair.tryWriteFile(
                 custody,
@@ -136,11 +150,11 @@ final class RangeCoder {
         ContentReader content = new ContentReader(peers, Thread::startVirtualThread);
         RangeStart start = content.readStart(custody);
         RangeBlocks blocks = new RangeBlocks(custody, headers, start);
-        try (RangeWriter writer = createWriter(target, start)) {
+        try (RangeWriter writer = createWriter(target, start, custody.range().endIndex())) {
             for (long height = custody.range().firstHeight();
                     height <= custody.range().lastHeight();
                     height++) {
-                writer.appendBlock(pace(blocks.readBlock(custody, height, content)));
+                writer.appendBlock(blocks.readBlock(custody, height, content));
             }
             return readBack(writer.finish(headers.runs()));
         }
@@ -149,24 +163,39 @@ final class RangeCoder {
     private LedgerState replayUpTo(long height, LedgerState newest) throws VerificationException, InterruptedException {
         LedgerState state = replayed;
         if (state == null || state.getHeader().height() != height) {
-            int shard = newest.getHeader().origin().shard();
-            Snapshot snapshot = history.readSegmentStart(height + 1).orElse(null);
-            state = snapshot == null
-                    ? LedgerState.createGenesis(newest.getConfigurations(), shard)
-                    : LedgerState.restore(newest.getConfigurations(), shard, snapshot);
+            state = skipToSegmentStart(
+                    LedgerState.createGenesis(newest.getConfigurations(), getShard(newest)), height + 1, newest);
         }
         while (state.getHeader().height() < height) {
-            state = state.apply(readOwnBlock(state.getHeader().height() + 1), Validation.TRUSTED);
+            Block block = readOwnBlock(state.getHeader().height() + 1);
+            state = state.apply(block, Validation.TRUSTED);
+            pace(RangeBlocks.getCodedLength(block.header()));
         }
         return state;
     }
 
-    private RangeWriter createWriter(RangeWriter.Target target, RangeStart start) throws IOException {
-        return new RangeWriter(store.getDisk(), store.prepareTemporaryFile(), target, start);
+    /** Returns the verified state before the segment that holds {@code height}, unless {@code state} is as new. */
+    private LedgerState skipToSegmentStart(LedgerState state, long height, LedgerState newest)
+            throws VerificationException {
+        Snapshot snapshot = history.readSegmentStart(height).orElse(null);
+        return snapshot == null
+                        || snapshot.header().height() <= state.getHeader().height()
+                ? state
+                : LedgerState.restore(newest.getConfigurations(), getShard(newest), snapshot);
+    }
+
+    private static int getShard(LedgerState state) {
+        return state.getHeader().origin().shard();
+    }
+
+    private RangeWriter createWriter(RangeWriter.Target target, RangeStart start, long endIndex)
+            throws IOException, InterruptedException {
+        int entryCount = Math.toIntExact(endIndex - start.frontier().size());
+        return new RangeWriter(store.getDisk(), store.prepareTemporaryFile(), target, start, entryCount, this::pace);
     }
 
     private Custody readBack(Custody written) throws IOException, InterruptedException {
-        if (!RangeFile.readBack(new RangeLocation.Local(store.getLayout().getTemporaryFile()), pacer::pace)
+        if (!RangeFile.readBack(new RangeLocation.Local(store.getLayout().getTemporaryFile()), this::pace)
                 .getCustody()
                 .equals(written)) {
             throw new IOException("the fragment of " + written.range() + " reads back as another");
@@ -174,8 +203,8 @@ final class RangeCoder {
         return written;
     }
 
-    private Block readOwnBlock(long height) throws InterruptedException {
-        return pace(history.readBlock(height, this::reserveBlockBuffer));
+    private Block readOwnBlock(long height) {
+        return history.readBlock(height, this::reserveBlockBuffer);
     }
 
     private byte[] reserveBlockBuffer(int length) {
@@ -185,8 +214,14 @@ final class RangeCoder {
         return blockBuffer;
     }
 
-    private Block pace(Block block) throws InterruptedException {
-        pacer.pace(RangeBlocks.getCodedLength(block.header()));
-        return block;
+    private void setRate(long bytesPerSecond) {
+        pacer = new Pacer(bytesPerSecond);
+        workStartNanos = System.nanoTime();
+    }
+
+    /** The work since the last call counts as part of the delay, so a slow processor or disk does not lower the rate. */
+    private void pace(int byteCount) throws InterruptedException {
+        pacer.pace(byteCount, workStartNanos);
+        workStartNanos = System.nanoTime();
     }
 }

@@ -136,14 +136,9 @@ record RangeFile(RangeLocation location, RangeSummary summary) {
         List<Cells> result = new ArrayList<>();
         for (RangeSummary.Fragment fragment : summary.fragments()) {
             MemoryTree tree = trees.get(result.size());
-            Encoder data = new Encoder(run.getFragmentLength());
-            while (data.getLength() < run.getFragmentLength()) {
-                int cellLength = Math.min(CodeParameters.CELL_BYTES, run.getFragmentLength() - data.getLength());
-                data.writeRaw(stripes.slice(trees.size() * data.getLength() + result.size() * cellLength, cellLength));
-            }
             Cells cells = new Cells(
                     fragment.index(),
-                    data.toBytes(),
+                    selectCells(stripes, result.size(), trees.size()),
                     RangeProof.build(
                             tree,
                             run.firstStripe(),
@@ -160,6 +155,20 @@ record RangeFile(RangeLocation location, RangeSummary summary) {
             result.add(cells);
         }
         return result;
+    }
+
+    /** Returns the cells of one of the {@code fragmentCount} fragments that {@code stripes} interleaves. */
+    private static Bytes selectCells(Bytes stripes, int ordinal, int fragmentCount) {
+        if (fragmentCount == 1) {
+            return stripes;
+        }
+        int length = stripes.length() / fragmentCount;
+        Encoder cells = new Encoder(length);
+        while (cells.getLength() < length) {
+            int cellLength = Math.min(CodeParameters.CELL_BYTES, length - cells.getLength());
+            cells.writeRaw(stripes.slice(fragmentCount * cells.getLength() + ordinal * cellLength, cellLength));
+        }
+        return cells.toBytes();
     }
 
     private List<MemoryTree> buildCellTrees() {

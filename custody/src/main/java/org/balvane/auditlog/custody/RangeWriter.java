@@ -30,11 +30,15 @@ import org.balvane.auditlog.format.history.KeyIndex;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.balvane.auditlog.storage.Disk;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 
 /** Codes the blocks of one range, and writes one member's {@link RangeFile}. It checks that they match their headers. Not thread-safe. */
 final class RangeWriter implements Closeable {
     /** One long sync would delay those of the log. */
     private static final int SYNC_INTERVAL_BYTES = 1 << 20;
+
+    /** The tree grows by this many leaves at once: enough to fill the lanes of a hash batch, in a fraction of a millisecond. */
+    private static final int TREE_BATCH_LEAF_COUNT = 2048;
 
     private final Disk disk;
     private final Target target;
@@ -45,9 +49,11 @@ final class RangeWriter implements Closeable {
     private final int firstBlockOffset;
 
     private final List<Signature> signatures = new ArrayList<>();
-    private final Encoder leafHashes = new Encoder();
+    private final Encoder leafHashes;
+    private final List<Hash> nodes = new ArrayList<>();
     private final LongStream.Builder postings = LongStream.builder();
     private final SortedMap<ProducerId, ProducerBundles> bundlesByProducer = new TreeMap<>();
+    private MerkleFrontier frontier;
     private BlockHeader last;
     private long syncedLength;
 
@@ -64,26 +70,34 @@ final class RangeWriter implements Closeable {
         }
     }
 
-    RangeWriter(Disk disk, Path file, Target target, RangeStart start) throws IOException {
+    /**
+     * @param entryCount of the whole range; it only sizes a buffer
+     * @param throttle is given the length of each stripe of content
+     */
+    RangeWriter(
+            Disk disk, Path file, Target target, RangeStart start, int entryCount, HistoryMaintenance.Throttle throttle)
+            throws IOException, InterruptedException {
         this.disk = disk;
         this.target = target;
         this.start = start;
         last = start.parent();
+        frontier = start.frontier();
+        leafHashes = new Encoder(entryCount * Hash.LENGTH);
         Bytes encodedStart = start.encode().encode();
         firstBlockOffset = encodedStart.length();
         channel = disk.open(
                 file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
         output = Channels.newOutputStream(channel);
-        content = new StripeEncoder(target.code(), target.fragmentIndexes(), output);
+        content = new StripeEncoder(target.code(), target.fragmentIndexes(), output, throttle);
         try {
             content.append(encodedStart);
-        } catch (IOException e) {
+        } catch (IOException | InterruptedException e) {
             channel.close();
             throw e;
         }
     }
 
-    void appendBlock(Block block) throws IOException, VerificationException {
+    void appendBlock(Block block) throws IOException, InterruptedException, VerificationException {
         if (!block.header().parentHash().equals(last.computeHash()) || !block.isPayloadIntact()) {
             throw new VerificationException(
                     "the block at height " + block.header().height() + " is altered");
@@ -106,6 +120,9 @@ final class RangeWriter implements Closeable {
             }
             leafHashes.writeRaw(bundle.getLeafHashes());
         }
+        if (last.treeSize() - frontier.size() >= TREE_BATCH_LEAF_COUNT) {
+            extendTree();
+        }
         if (channel.position() - syncedLength >= SYNC_INTERVAL_BYTES) {
             syncedLength = channel.position();
             disk.sync(channel);
@@ -113,7 +130,11 @@ final class RangeWriter implements Closeable {
     }
 
     /** Completes and syncs the file. {@code runs} are as in {@link RangeHeaders}, and certify the appended blocks. */
-    Custody finish(List<CertifiedRange> runs) throws IOException, VerificationException {
+    Custody finish(List<CertifiedRange> runs) throws IOException, InterruptedException, VerificationException {
+        extendTree();
+        if (!frontier.computeRoot().equals(last.summary().treeRoot())) {
+            throw new VerificationException("the entries do not match the tree root at height " + last.height());
+        }
         content.append(leafHashes.toBytes());
         List<RangeSummary.ProducerRow> producers = appendBundleTable();
         StripeEncoder.Result coded = content.finish();
@@ -141,7 +162,7 @@ final class RangeWriter implements Closeable {
                 Hash.compute(encodedHeaders),
                 firstBlockOffset,
                 start.frontier(),
-                computeNodes(),
+                nodes,
                 keys,
                 producers);
         for (Bytes part : List.of(encodedPostings, encodedHeaders, RangeFile.encodeTail(summary))) {
@@ -156,7 +177,7 @@ final class RangeWriter implements Closeable {
         channel.close();
     }
 
-    private List<RangeSummary.ProducerRow> appendBundleTable() throws IOException {
+    private List<RangeSummary.ProducerRow> appendBundleTable() throws IOException, InterruptedException {
         List<RangeSummary.ProducerRow> producers = new ArrayList<>();
         int firstRow = 0;
         for (Map.Entry<ProducerId, ProducerBundles> entry : bundlesByProducer.entrySet()) {
@@ -170,11 +191,11 @@ final class RangeWriter implements Closeable {
         return producers;
     }
 
-    private List<Hash> computeNodes() throws VerificationException {
-        MerkleFrontier.Extension tree = start.frontier().extend(leafHashes.toBytes(), RangeSummary.MIN_NODE_LEVEL);
-        if (!tree.end().computeRoot().equals(last.summary().treeRoot())) {
-            throw new VerificationException("the entries do not match the tree root at height " + last.height());
-        }
-        return tree.completedRoots();
+    private void extendTree() {
+        int offset = (int) (frontier.size() - start.frontier().size()) * Hash.LENGTH;
+        MerkleFrontier.Extension extension = frontier.extend(
+                leafHashes.toBytes().slice(offset, leafHashes.getLength() - offset), RangeSummary.MIN_NODE_LEVEL);
+        nodes.addAll(extension.completedRoots());
+        frontier = extension.end();
     }
 }

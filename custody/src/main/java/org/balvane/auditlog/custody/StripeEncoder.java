@@ -5,47 +5,58 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.HashBatch;
 import org.balvane.auditlog.format.coding.ReedSolomon;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.merkle.MemoryTree;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 
 /** Codes a stream of content. It hashes every fragment and writes some, stripe by stripe, and holds one stripe in memory. Not thread-safe. */
 final class StripeEncoder {
     private final CodeParameters code;
     private final List<Integer> fragmentIndexes;
     private final OutputStream output;
+    private final HistoryMaintenance.Throttle throttle;
     private final ByteBuffer stripe;
-    private final List<MerkleFrontier> fragmentTrees;
-    private final List<List<Hash>> cellHashes;
+    private final List<Encoder> cellHashes;
 
-    /** Reused for each stripe. Each cell follows a zero byte, which makes it a Merkle leaf. */
-    private final byte[][] leaves;
+    /**
+     * Cells wait here until they fill the lanes of a {@link HashBatch}, which a stripe's cells rarely do exactly. Unlike all of those,
+     * they also fit in the processor's cache. Each follows a zero byte, which makes it a Merkle leaf.
+     */
+    private final byte[][] leaves = new byte[HashBatch.LANE_COUNT][1 + CodeParameters.CELL_BYTES];
 
-    private final byte[] leafHashes;
+    private final List<QueuedCell> queuedCells = new ArrayList<>();
+    private final byte[] leafHashes = new byte[leaves.length * Hash.LENGTH];
     private int contentLength;
+
+    private record QueuedCell(int fragmentIndex, Bytes leaf) {}
 
     record Result(
             int contentLength, Hash fragmentRoot, List<RangeSummary.Fragment> fragments, List<Hash> fragmentRoots) {}
 
-    StripeEncoder(CodeParameters code, List<Integer> fragmentIndexes, OutputStream output) {
+    StripeEncoder(
+            CodeParameters code,
+            List<Integer> fragmentIndexes,
+            OutputStream output,
+            HistoryMaintenance.Throttle throttle) {
         this.code = code;
         this.fragmentIndexes = fragmentIndexes;
         this.output = output;
-        cellHashes =
-                fragmentIndexes.stream().<List<Hash>>map(_ -> new ArrayList<>()).toList();
+        this.throttle = throttle;
         stripe = ByteBuffer.allocate(code.getStripeBytes());
-        leaves = new byte[code.getFragmentCount()][1 + CodeParameters.CELL_BYTES];
-        leafHashes = new byte[leaves.length * Hash.LENGTH];
-        fragmentTrees = new ArrayList<>(Collections.nCopies(code.getFragmentCount(), MerkleFrontier.EMPTY));
+        cellHashes =
+                Stream.generate(Encoder::new).limit(code.getFragmentCount()).toList();
     }
 
-    void append(Bytes content) throws IOException {
+    void append(Bytes content) throws IOException, InterruptedException {
         contentLength = Math.addExact(contentLength, content.length());
         for (int copied = 0; copied < content.length(); ) {
             int count = Math.min(stripe.remaining(), content.length() - copied);
@@ -57,45 +68,61 @@ final class StripeEncoder {
         }
     }
 
-    Result finish() throws IOException {
+    Result finish() throws IOException, InterruptedException {
         if (stripe.position() > 0) {
             encodeStripe();
         }
-        List<Hash> roots =
-                fragmentTrees.stream().map(MerkleFrontier::computeRoot).toList();
+        hashQueuedCells(new HashBatch(queuedCells.size(), (long) queuedCells.size() * CodeParameters.CELL_BYTES));
+        List<Hash> roots = cellHashes.stream()
+                .map(hashes -> MerkleFrontier.EMPTY.append(hashes.toBytes()).computeRoot())
+                .toList();
         List<RangeSummary.Fragment> fragments = new ArrayList<>();
         for (int index : fragmentIndexes) {
-            fragments.add(new RangeSummary.Fragment(index, cellHashes.get(fragments.size())));
+            Bytes hashes = cellHashes.get(index).toBytes();
+            fragments.add(new RangeSummary.Fragment(
+                    index,
+                    IntStream.range(0, hashes.length() / Hash.LENGTH)
+                            .mapToObj(cell -> Hash.fromBytes(hashes.slice(cell * Hash.LENGTH, Hash.LENGTH)))
+                            .toList()));
         }
         return new Result(contentLength, new MemoryTree(roots).computeRoot(), fragments, roots);
     }
 
-    private void encodeStripe() throws IOException {
+    private void encodeStripe() throws IOException, InterruptedException {
         int cellLength = ReedSolomon.getChunkLength(stripe.position(), code.dataCount());
         Arrays.fill(stripe.array(), stripe.position(), code.dataCount() * cellLength, (byte) 0);
-        Bytes[] cells = new Bytes[leaves.length];
-        for (int index = 0; index < cells.length; index++) {
-            cells[index] = Bytes.wrap(leaves[index], 1, cellLength);
-            if (index < code.dataCount()) {
-                System.arraycopy(stripe.array(), index * cellLength, leaves[index], 1, cellLength);
+        Bytes[] dataCells = new Bytes[code.dataCount()];
+        Arrays.setAll(dataCells, index -> Bytes.wrap(stripe.array(), index * cellLength, cellLength));
+        HashBatch batch = HashBatch.createForFullLanes((long) code.getFragmentCount() * cellLength);
+        for (int firstIndex = 0; firstIndex < code.getFragmentCount(); ) {
+            Bytes[] cells =
+                    new Bytes[Math.min(leaves.length - queuedCells.size(), code.getFragmentCount() - firstIndex)];
+            Arrays.setAll(cells, row -> Bytes.wrap(leaves[queuedCells.size() + row], 1, cellLength));
+            ReedSolomon.computeChunks(dataCells, firstIndex, cells);
+            for (Bytes cell : cells) {
+                if (fragmentIndexes.contains(firstIndex)) {
+                    output.write(cell.array(), cell.offset(), cell.length());
+                }
+                queuedCells.add(new QueuedCell(firstIndex++, Bytes.wrap(cell.array(), 0, 1 + cellLength)));
+            }
+            if (queuedCells.size() == leaves.length) {
+                hashQueuedCells(batch);
             }
         }
-        ReedSolomon.computeParity(cells, code.dataCount());
-        HashBatch batch = new HashBatch(cells.length, (long) cells.length * (1 + cellLength));
-        for (int index = 0; index < cells.length; index++) {
-            batch.addMessage(Bytes.wrap(leaves[index], 0, 1 + cellLength), leafHashes, index * Hash.LENGTH);
+        throttle.acquire(stripe.position());
+        stripe.clear();
+    }
+
+    private void hashQueuedCells(HashBatch batch) {
+        for (int row = 0; row < queuedCells.size(); row++) {
+            batch.addMessage(queuedCells.get(row).leaf(), leafHashes, row * Hash.LENGTH);
         }
         batch.flush();
-        for (int index = 0; index < cells.length; index++) {
-            Bytes cell = cells[index];
-            Hash hash = Hash.readFrom(leafHashes, index * Hash.LENGTH);
-            fragmentTrees.set(index, fragmentTrees.get(index).append(hash.toBytes()));
-            int ordinal = fragmentIndexes.indexOf(index);
-            if (ordinal >= 0) {
-                cellHashes.get(ordinal).add(hash);
-                output.write(cell.array(), cell.offset(), cell.length());
-            }
+        for (int row = 0; row < queuedCells.size(); row++) {
+            cellHashes
+                    .get(queuedCells.get(row).fragmentIndex())
+                    .writeRaw(Bytes.wrap(leafHashes, row * Hash.LENGTH, Hash.LENGTH));
         }
-        stripe.clear();
+        queuedCells.clear();
     }
 }

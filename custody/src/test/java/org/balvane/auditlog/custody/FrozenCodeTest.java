@@ -34,7 +34,12 @@ class FrozenCodeTest {
         List<CertifiedRange> runs = new ArrayList<>();
         List<BlockHeader> uncertified = new ArrayList<>();
         try (RangeWriter writer = new RangeWriter(
-                new Disk(), directory.resolve("range"), target, RangeStart.of(LedgerState.createGenesis(chain, 0)))) {
+                new Disk(),
+                directory.resolve("range"),
+                target,
+                RangeStart.of(LedgerState.createGenesis(chain, 0)),
+                27,
+                _ -> {})) {
             for (SegmentFile file : SegmentFiles.list(VECTORS.resolve("logs/data-directory"))) {
                 try (SegmentReader reader = SegmentReader.open(file)) {
                     for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {

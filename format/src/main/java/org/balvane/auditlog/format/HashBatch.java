@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * the processor's SHA instructions take (journal/entry-path.md). Not thread-safe.
  */
 public final class HashBatch {
+    /** A number of equally long messages that leaves no lane idle. */
+    public static final int LANE_COUNT = HashKernel.LANE_COUNT;
+
     /** A message over this fraction of the batch would leave the other lanes idle. */
     private static final int MIN_MESSAGE_COUNT = 24;
 
@@ -22,6 +25,15 @@ public final class HashBatch {
         long paddedBytes = totalBytes + (long) messageCount * HashKernel.BLOCK_BYTES;
         long maxLength = paddedBytes / MIN_MESSAGE_COUNT - HashKernel.BLOCK_BYTES;
         maxLaneLength = maxLength > 0 && KERNEL.isReadyFor(paddedBytes) ? maxLength : -1;
+    }
+
+    private HashBatch(long maxLaneLength) {
+        this.maxLaneLength = maxLaneLength;
+    }
+
+    /** Starts a batch of about {@code totalBytes} for a caller that flushes after {@link #LANE_COUNT} messages of one length. */
+    public static HashBatch createForFullLanes(long totalBytes) {
+        return new HashBatch(KERNEL.isReadyFor(totalBytes) ? Integer.MAX_VALUE : -1);
     }
 
     /** Writes the hash of {@code message} at {@code outputOffset} by the end of {@link #flush}. */

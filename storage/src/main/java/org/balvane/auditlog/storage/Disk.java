@@ -22,7 +22,7 @@ public class Disk {
     /** The alignment of the buffer, offset and length of a direct write. */
     static final int PAGE_BYTES = 4096;
 
-    private static final OpenOption DIRECT = loadDirectOption();
+    static final OpenOption DIRECT = loadDirectOption();
 
     /** The JDK exports this option, but naming its class draws a compiler warning that cannot be suppressed. */
     private static OpenOption loadDirectOption() {

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,11 @@ final class LocalSegments implements SegmentAccess {
     private final SegmentCatalog catalog;
     private final LogWriter writer;
     private final HistoryMaintenance maintenance;
+    private final FileOpener opener;
+
+    private interface FileOpener {
+        ReadableFile open(Path path) throws IOException;
+    }
 
     /** Ends a query that would wait for the log writer, which may wait for a sealer that the query's lock blocks. */
     private static final class UnwrittenRecordException extends IOException {
@@ -22,6 +28,11 @@ final class LocalSegments implements SegmentAccess {
     }
 
     LocalSegments(SegmentCatalog catalog, LogWriter writer, HistoryMaintenance maintenance) {
+        this(catalog, writer, maintenance, ReadableFile::open);
+    }
+
+    private LocalSegments(SegmentCatalog catalog, LogWriter writer, HistoryMaintenance maintenance, FileOpener opener) {
+        this.opener = opener;
         this.catalog = catalog;
         this.writer = writer;
         this.maintenance = maintenance;
@@ -74,9 +85,14 @@ final class LocalSegments implements SegmentAccess {
         if (segment.openIndex() != null && !writer.getSyncedPosition().isAfter(position)) {
             throw new UnwrittenRecordException(position);
         }
-        try (ReadableFile input = ReadableFile.open(catalog.getPath(segment))) {
+        try (ReadableFile input = opener.open(catalog.getPath(segment))) {
             return query.run(input);
         }
+    }
+
+    @Override
+    public SegmentAccess createUncachedView() {
+        return new LocalSegments(catalog, writer, maintenance, new UncachedFiles()::open);
     }
 
     private <T> T runQuery(long height, Query<T> query) throws IOException {

@@ -53,6 +53,11 @@ public final class LogHistory implements SubtreeSource {
         this.recentBlocks = recentBlocks;
     }
 
+    /** Returns the same history for one thread that reads each block once; see {@link UncachedFiles}. */
+    public LogHistory createUncachedView() {
+        return new LogHistory(segments.createUncachedView(), recentBlocks, coded);
+    }
+
     /** Returns the newest committed checkpoint, or null at genesis. */
     public @Nullable CertifiedHeader getCheckpoint() {
         SegmentIndex newest = segments.getNewestIndex();

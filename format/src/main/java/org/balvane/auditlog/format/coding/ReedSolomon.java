@@ -38,18 +38,26 @@ public final class ReedSolomon {
         if (wholeLength < payload.length()) {
             copy(payload.slice(wholeLength, payload.length() - wholeLength), chunks[wholeCount]);
         }
-        computeParity(chunks, dataChunkCount);
+        computeChunks(
+                Arrays.copyOf(chunks, dataChunkCount),
+                dataChunkCount,
+                Arrays.copyOfRange(chunks, dataChunkCount, chunkCount));
         return List.of(chunks);
     }
 
-    /** Overwrites the chunks from {@code dataChunkCount} on with the parity of those before. All have one length. */
-    public static void computeParity(Bytes[] chunks, int dataChunkCount) {
-        checkCounts(dataChunkCount, chunks.length);
+    /** Overwrites {@code outputs} with the chunks from {@code firstIndex} on, data or parity. All chunks have one length. */
+    public static void computeChunks(Bytes[] dataChunks, int firstIndex, Bytes[] outputs) {
+        int endIndex = firstIndex + outputs.length;
+        checkCounts(dataChunks.length, Math.max(dataChunks.length, endIndex));
+        int copiedCount = Math.clamp(dataChunks.length - firstIndex, 0, outputs.length);
+        for (int row = 0; row < copiedCount; row++) {
+            copy(dataChunks[firstIndex + row], outputs[row]);
+        }
         interpolate(
-                Arrays.copyOf(INDEXES, dataChunkCount),
-                Arrays.copyOfRange(chunks, 0, dataChunkCount),
-                Arrays.copyOfRange(INDEXES, dataChunkCount, chunks.length),
-                Arrays.copyOfRange(chunks, dataChunkCount, chunks.length));
+                Arrays.copyOf(INDEXES, dataChunks.length),
+                dataChunks,
+                Arrays.copyOfRange(INDEXES, firstIndex + copiedCount, endIndex),
+                Arrays.copyOfRange(outputs, copiedCount, outputs.length));
     }
 
     /**

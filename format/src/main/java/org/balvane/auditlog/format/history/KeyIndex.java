@@ -2,6 +2,7 @@ package org.balvane.auditlog.format.history;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.Bytes;
@@ -40,8 +41,10 @@ public record KeyIndex(List<Page> pages) implements Encodable {
 
     /** Returns the pages that {@code postings}, in any order, form. */
     public static Bytes encodePostings(LongStream postings) {
-        Encoder encoder = new Encoder();
-        postings.sorted().forEachOrdered(encoder::writeI64);
+        long[] sorted = postings.toArray();
+        Arrays.sort(sorted);
+        Encoder encoder = new Encoder(sorted.length * Long.BYTES);
+        Arrays.stream(sorted).forEachOrdered(encoder::writeI64);
         return encoder.toBytes();
     }
 
