@@ -35,7 +35,7 @@ final class RangeMover {
         }
         Custody custody = store.getCatalog().read(number);
         // A damaged file must not replace an intact copy.
-        if (!store.scrub(custody, _ -> {})) {
+        if (!store.scrub(custody, pacer::pace)) {
             return false;
         }
         if (!hasUploaded) {

@@ -20,6 +20,7 @@ import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LruCache;
+import org.balvane.auditlog.storage.Pacer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class RangeStore {
     private static final int CACHED_FILE_COUNT = 16;
     private static final int MAX_SUSPECT_COUNT = 4096;
+
+    /** All members read their pending files when a certificate is logged, so a burst would delay a quorum. */
+    private static final int READ_BACK_BYTES_PER_SECOND = 32 << 20;
 
     private final Disk disk;
     private final @Nullable FragmentStore fragmentStore;
@@ -266,7 +270,8 @@ public final class RangeStore {
     @Nullable
     RangeFile readPending() throws IOException, InterruptedException {
         try {
-            RangeFile file = RangeFile.readBack(new RangeLocation.Local(layout.getPendingFile()), _ -> {});
+            RangeFile file = RangeFile.readBack(
+                    new RangeLocation.Local(layout.getPendingFile()), new Pacer(READ_BACK_BYTES_PER_SECOND)::pace);
             // A killed process may have left its name unsynced.
             disk.syncDirectory(layout.directory());
             return file;

@@ -11,12 +11,14 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Validation;
 import org.balvane.auditlog.storage.Disk;
@@ -59,6 +61,37 @@ class RangeCoderTest {
                     expected = expected.apply(shard.chain.getBlock(height), Validation.FULL);
                 }
             }
+        }
+    }
+
+    /** No certificate covers these nodes, so no peer would notice a wrong one. */
+    @Test
+    void aTreeThatGrewInSeveralBatchesHasTheSameNodes() throws Exception {
+        try (TestShard shard = new TestShard(directory, 4)) {
+            shard.appendBlocks(5);
+            long firstHeight = shard.chain.getHeight() + 1;
+            MerkleFrontier start = shard.chain.getState().getFrontier();
+            Encoder leafHashes = new Encoder();
+            for (int count = 0; count < 10; count++) {
+                shard.chain.appendEntries(new ProducerId(0, 0, 0), shard.chain.createEntries(701, 8));
+                shard.chain
+                        .getBlock(shard.chain.getHeight())
+                        .payload()
+                        .bundles()
+                        .forEach(bundle -> leafHashes.writeRaw(bundle.getLeafHashes()));
+            }
+            TestNode node = shard.startNode(0, false);
+            node.storeBlocks();
+
+            codeRange(shard, node.coder, firstHeight, shard.chain.getHeight());
+
+            assertThat(start.size() % 256).isNotZero();
+            assertThat(RangeFile.open(node.store.getLayout().getTemporaryFile())
+                            .summary()
+                            .nodes())
+                    .hasSizeGreaterThan(7010 / 256)
+                    .isEqualTo(start.extend(leafHashes.toBytes(), RangeSummary.MIN_NODE_LEVEL)
+                            .completedRoots());
         }
     }
 
