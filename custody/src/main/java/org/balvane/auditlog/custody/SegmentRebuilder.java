@@ -44,7 +44,7 @@ public final class SegmentRebuilder {
     private final Path output;
     private final Origin origin;
 
-    /** The unverified checkpoints at which the directories' oldest segments start, so that the rebuilt ones can reach them. */
+    /** Unverified checkpoints that a range may lack: where the first rebuilt segment can start, and where the directories' oldest ones do. */
     private final Map<BlockHeader, List<CertifiedHeader>> joiningCheckpoints = new HashMap<>();
 
     private ConfigurationChain chain;
@@ -161,15 +161,19 @@ public final class SegmentRebuilder {
                 try (SegmentReader reader = SegmentReader.open(file)) {
                     Snapshot start = reader.getStart();
                     if (start != null) {
-                        joiningCheckpoints
-                                .computeIfAbsent(start.header(), _ -> new ArrayList<>())
-                                .add(start.certified());
+                        addJoiningCheckpoint(start.certified());
                     }
                 }
             }
         } catch (IOException | FormatException | VerificationException _) {
             // The verification of that directory's segments reports it.
         }
+    }
+
+    private void addJoiningCheckpoint(CertifiedHeader checkpoint) {
+        joiningCheckpoints
+                .computeIfAbsent(checkpoint.header(), _ -> new ArrayList<>())
+                .add(checkpoint);
     }
 
     /** Returns the files with the most common statement. Enough fragments to rebuild a range outnumber the liars. */
@@ -212,6 +216,10 @@ public final class SegmentRebuilder {
             state = state.apply(block, Validation.TRUSTED);
             CertifiedHeader next = headers.findRun(height).last();
             appendBlock(block, next.header().height() == height ? next : findJoiningCheckpoint(block.header()));
+        }
+        if (segment == null && segmentStart == null) {
+            // PeriodSearch may have chosen this range for its checkpoint in a later range, which need not repeat it.
+            addJoiningCheckpoint(headers.runs().getLast().last());
         }
     }
 

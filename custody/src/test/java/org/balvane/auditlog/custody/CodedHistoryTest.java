@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -319,6 +320,39 @@ class CodedHistoryTest {
                                 Files.createTempDirectory(directory, "rebuilt"))
                         .get(0))
                 .contains("range 1", "2 intact fragments");
+    }
+
+    /** The only checkpoint of a range can lie after its last block, and the next range need not repeat it. */
+    @Test
+    void rebuiltSegmentsStartBeforeAPeriodAtAnyHeight() throws Exception {
+        shard.setPolicy(16_384);
+        shard.certifyAll();
+        long lastHeight = chain.getHeight();
+        shard.appendBlocks(10);
+        shard.certifyAll();
+        shard.close();
+        List<Path> directories = List.of(shard.getDirectory(0), shard.getDirectory(3), shard.getDirectory(6));
+
+        for (long height = 1; height <= lastHeight; height++) {
+            Path output = Files.createTempDirectory(directory, "rebuilt");
+            assertThat(SegmentRebuilder.rebuildSegments(
+                            shard.cluster.chain, directories, new HeightPeriod(height), output))
+                    .isEmpty();
+            assertThat(SegmentFiles.list(output).getFirst().firstHeight()).isLessThanOrEqualTo(height);
+        }
+    }
+
+    /** The period that holds one block. */
+    private record HeightPeriod(long height) implements LogPeriod {
+        @Override
+        public boolean isBeforeStart(BlockHeader header) {
+            return header.height() < height;
+        }
+
+        @Override
+        public boolean isAfterEnd(BlockHeader header) {
+            return header.height() >= height;
+        }
     }
 
     private void codeHistory() throws Exception {
