@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.ReleaseStatus;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param expiredSize the first of those, which the retention policy has deleted
  * @param fragmentHolders the members whose recovered nodes report that they lack no fragment of the coded history, unless more than
  *     {@code f} nodes report a failed challenge
+ * @param missingSpans the coded history of which more than {@code f} nodes have lost their fragments and not rebuilt them. If that lasts,
+ *     too few fragments remain
  * @param slowMembers the running members that delay appends while they lead, or while the quorum needs them
  */
 public record ShardStatus(
@@ -41,6 +44,7 @@ public record ShardStatus(
         long codedSize,
         long expiredSize,
         List<Integer> fragmentHolders,
+        List<LogSpan> missingSpans,
         List<SlowMember> slowMembers) {
     /** Describes a shard without coded history or slow members. */
     public ShardStatus(
@@ -70,6 +74,7 @@ public record ShardStatus(
                 0,
                 0,
                 nodes.stream().map(Node::member).toList(),
+                List.of(),
                 List.of());
     }
 

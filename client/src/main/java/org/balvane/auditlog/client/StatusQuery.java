@@ -19,6 +19,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.CustodyStatus;
@@ -165,9 +166,7 @@ final class StatusQuery {
         isFinished = true;
         BlockHeader newest = findNewestVerifiedHeader();
         ConfigurationChain chain = shard.getVerified().getConfigurations();
-        int activeEpoch = newest == null
-                ? chain.getEpoch()
-                : Math.min(chain.getEpoch(), newest.epoch() + (newest.handover() == Handover.CONFIGURATION ? 1 : 0));
+        int activeEpoch = newest == null ? chain.getEpoch() : Math.min(chain.getEpoch(), getNextEpoch(newest));
         // The missing nodes were asked at the addresses, and under the authorities, of an earlier epoch.
         boolean isOutdated = answers.size() < members.size() && chain.getEpoch() > newestKnown.epoch();
         if (isOutdated
@@ -208,9 +207,26 @@ final class StatusQuery {
                                 && !hasFailedChallenges(custody.getKey()))
                         .map(Map.Entry::getKey)
                         .toList(),
+                findMissingSpans(),
                 SlowMember.findAll(voteDelayReports, configuration).stream()
                         .filter(slow -> answers.containsKey(slow.member()))
                         .toList()));
+    }
+
+    private List<LogSpan> findMissingSpans() {
+        Map<LogSpan, Long> nodeCounts = custodies.values().stream()
+                .flatMap(custody -> custody.unrepairedRanges().stream().distinct())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        List<LogSpan> spans = new ArrayList<>();
+        nodeCounts.entrySet().stream()
+                .filter(entry -> entry.getValue() > configuration.getFaultLimit())
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparingLong(LogSpan::firstHeight))
+                .forEachOrdered(range -> {
+                    boolean isAdjacent = !spans.isEmpty() && spans.getLast().lastHeight() + 1 == range.firstHeight();
+                    spans.add(isAdjacent ? spans.removeLast().extendTo(range) : range);
+                });
+        return spans;
     }
 
     private boolean hasFailedChallenges(int member) {
@@ -317,6 +333,7 @@ final class StatusQuery {
     private ShardStatus.Node describeNode(
             int member, @Nullable Integer leader, @Nullable BlockHeader newest, HistoryCoverage coverage) {
         NodeStatus own = answers.get(member);
+        String votingProblem = own == null || isRecoveringEpoch(member, own) ? null : own.votingProblem();
         NodeStatus.Standing standing = findMostCommon(answers.values().stream()
                         .filter(status -> member < status.standings().size())
                         .map(status -> status.standings().get(member)))
@@ -333,7 +350,7 @@ final class StatusQuery {
                         .get(member)
                         .name(),
                 configuration.isVoter(member)
-                        ? getState(own, Objects.equals(leader, member))
+                        ? getState(own, votingProblem, Objects.equals(leader, member))
                         : ShardStatus.State.JOINING,
                 standing.score(),
                 newest == null
@@ -346,16 +363,31 @@ final class StatusQuery {
                 header == null || newest == null ? null : newest.treeSize() - header.treeSize(),
                 own != null && isFetchingHistory(member, coverage),
                 own != null
-                        ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member, coverage))
+                        ? (votingProblem != null ? votingProblem : findHistoryProblem(member, coverage))
                         : errors.getOrDefault(member, "no answer in time"),
                 releases.get(member));
     }
 
-    private static ShardStatus.State getState(@Nullable NodeStatus status, boolean isLeader) {
+    /** Such a node, as after a lost disk, judges itself by an epoch in which its member had not joined or had another key. */
+    private boolean isRecoveringEpoch(int member, NodeStatus status) {
+        return configuration.isVoter(member)
+                && !status.recovered()
+                && (status.checkpoint() == null
+                                ? 0
+                                : getNextEpoch(status.checkpoint().header()))
+                        < configuration.epoch();
+    }
+
+    private static int getNextEpoch(BlockHeader header) {
+        return header.epoch() + (header.handover() == Handover.CONFIGURATION ? 1 : 0);
+    }
+
+    private static ShardStatus.State getState(
+            @Nullable NodeStatus status, @Nullable String votingProblem, boolean isLeader) {
         if (status == null) {
             return ShardStatus.State.DOWN;
         }
-        if (!status.recovered() && status.votingProblem() == null) {
+        if (!status.recovered() && votingProblem == null) {
             return ShardStatus.State.RECOVERING;
         }
         if (!status.available()) {

@@ -55,6 +55,7 @@ import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.api.CustodyStatus;
 import org.balvane.auditlog.transport.api.Envelope;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.IncludedRun;
@@ -68,6 +69,8 @@ import org.balvane.auditlog.transport.tls.Identity;
 /** Nodes on real TLS sockets over one in-memory log. Tests make single nodes lie by rewriting their responses. */
 final class MockShard implements AutoCloseable {
     static final int MEMBER_COUNT = 4;
+
+    final Map<Integer, CustodyStatus> custodies = new ConcurrentHashMap<>();
 
     /** Returns what a node sends in place of the honest {@code response}, or null to send nothing. */
     interface Lie extends UnaryOperator<Response> {}
@@ -347,6 +350,7 @@ final class MockShard implements AutoCloseable {
                         List.of(), certify(headers.get((int) Math.min(firstHeight, headers.size()) - 1)))));
             case Request.GetLoad _ -> List.of(new Response.NodeLoad(0, false));
             case Request.GetHistoryStatus _ -> List.of(Response.HistoryStatus.COMPLETE);
+            case Request.GetCustodyStatus _ when custodies.containsKey(member) -> List.of(custodies.get(member));
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,

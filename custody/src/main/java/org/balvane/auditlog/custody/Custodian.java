@@ -18,6 +18,7 @@ import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -190,9 +191,26 @@ final class Custodian {
                     store.getLayout().getPendingFile(),
                     store.getLayout().getRangeFile(custody.range().number()));
         } else if (!store.isLost(custody.range())) {
-            restoreFile(custody, state);
+            try {
+                restoreFile(custody, state);
+            } catch (HistoryUnavailableException e) {
+                // The reports of a disaster recovery may have hidden a loss, which must not hold up the repair of later
+                // ranges.
+                if (e.getReason() != HistoryUnavailableException.Reason.GAP
+                        || !precedesRecovery(custody, state)
+                        || !store.addSuspect(custody.range())) {
+                    throw e;
+                }
+                LOG.warn("Continuing without the fragment of {} for now: {}", custody.range(), e.getMessage());
+            }
         }
         store.markHeld(custody.range());
+    }
+
+    private boolean precedesRecovery(Custody custody, LedgerState state) {
+        return custody.epoch()
+                < host.getConfigurations()
+                        .findRecoveryEpoch(state.getHeader().origin().shard());
     }
 
     /** Adds the fragments that a change of the voters has assigned to this member. Returns false if no file lacks any. */

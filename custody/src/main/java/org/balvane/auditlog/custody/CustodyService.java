@@ -2,11 +2,13 @@ package org.balvane.auditlog.custody;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.HistoryPolicy;
@@ -145,6 +147,13 @@ public final class CustodyService implements AutoCloseable {
                                 - Math.max(
                                         store.getHeldCount(), ranges.expired().rangeCount()))
                 + store.getSuspects().size();
+    }
+
+    /** Returns the ranges whose fragments this node has found damaged or has failed to rebuild, oldest first. */
+    public List<LogSpan> listUnrepairedRanges() {
+        return store.getSuspects().values().stream()
+                .map(FragmentInventory::toSpan)
+                .toList();
     }
 
     /** Returns the voters that did not supply the cell that this node last asked them for. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
@@ -26,7 +29,8 @@ import org.balvane.auditlog.ledger.CertifiedRanges;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fragments that one member states to have after a disaster. A false statement can hide a loss, but cannot make one up.
+ * The fragments that one member states to have after a disaster. A false statement can hide a loss until the restarted nodes try
+ * to rebuild the range. Unless it {@link #contradicts} an honest one, it cannot make one up.
  *
  * @param holdings in ascending order
  */
@@ -36,13 +40,10 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
     /** The fragments, one index a byte, of each range in {@code span}. Any {@code dataCount} distinct ones rebuild it. */
     public record Holding(LogSpan span, int dataCount, Bytes fragmentIndexes) implements Encodable {
         static Holding of(RangeFile file) {
-            RangeDescriptor range = file.getCustody().range();
             Encoder indexes = new Encoder();
             file.summary().getFragmentIndexes().forEach(indexes::writeU8);
             return new Holding(
-                    new LogSpan(range.firstHeight(), range.lastHeight(), range.firstIndex(), range.endIndex()),
-                    file.getCustody().code().dataCount(),
-                    indexes.toBytes());
+                    toSpan(file.getCustody().range()), file.getCustody().code().dataCount(), indexes.toBytes());
         }
 
         static Holding readFrom(Decoder decoder) {
@@ -57,6 +58,9 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
             encoder.write(span).writeU8(dataCount).write(fragmentIndexes);
         }
     }
+
+    /** The block at {@code height} starts with the leaf at {@code index}. */
+    private record Boundary(long height, long index) {}
 
     public static FragmentInventory readFrom(Decoder decoder) {
         return new FragmentInventory(decoder.readList("holding", MAX_HOLDING_COUNT, Holding::readFrom));
@@ -97,11 +101,15 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
         List<NavigableMap<Long, Holding>> members = new ArrayList<>();
         for (FragmentInventory inventory : inventories) {
             members.add(new TreeMap<>());
-            for (Holding holding : inventory.holdings) {
-                members.getLast().put(holding.span.firstHeight(), holding);
-                indexesByHeight.put(holding.span.firstHeight(), holding.span.firstIndex());
-                indexesByHeight.put(holding.span.lastHeight() + 1, holding.span.endIndex());
-            }
+            inventory.holdings.forEach(holding -> members.getLast().put(holding.span.firstHeight(), holding));
+            inventory
+                    .streamBoundaries()
+                    .forEach(boundary -> indexesByHeight.put(
+                            boundary.height,
+                            Math.clamp(
+                                    boundary.index,
+                                    ranges.expired().endIndex(),
+                                    ranges.coded().endIndex())));
         }
         long startHeight = ranges.expired().lastHeight() + 1;
         indexesByHeight.put(startHeight, ranges.expired().endIndex());
@@ -121,9 +129,28 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
         return lost;
     }
 
+    /** Returns whether no log can have the heights and indexes of both inventories. */
+    public boolean contradicts(FragmentInventory other) {
+        List<Boundary> boundaries = Stream.concat(streamBoundaries(), other.streamBoundaries())
+                .distinct()
+                .sorted(Comparator.comparingLong(Boundary::height))
+                .toList();
+        return IntStream.range(1, boundaries.size())
+                .anyMatch(next -> boundaries.get(next).height == boundaries.get(next - 1).height
+                        || boundaries.get(next).index < boundaries.get(next - 1).index);
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.writeList(holdings);
+    }
+
+    private Stream<Boundary> streamBoundaries() {
+        return holdings.stream()
+                .map(Holding::span)
+                .flatMap(span -> Stream.of(
+                        new Boundary(span.firstHeight(), span.firstIndex()),
+                        new Boundary(span.lastHeight() + 1, span.endIndex())));
     }
 
     private static boolean canRebuild(List<NavigableMap<Long, Holding>> members, long height) {
@@ -166,6 +193,10 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
             addHoldings(numbers.subList(0, numbers.size() / 2), locate, holdings);
             addHoldings(numbers.subList(numbers.size() / 2, numbers.size()), locate, holdings);
         }
+    }
+
+    static LogSpan toSpan(RangeDescriptor range) {
+        return new LogSpan(range.firstHeight(), range.lastHeight(), range.firstIndex(), range.endIndex());
     }
 
     private static boolean isIntact(RangeLocation location) {

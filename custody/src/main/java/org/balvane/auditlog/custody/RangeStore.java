@@ -41,7 +41,7 @@ public final class RangeStore {
     private final CustodyCatalog catalog;
     private final Consumer<String> onDamage;
 
-    /** The held ranges in whose files a read failed, by number. */
+    /** The held ranges in whose files a read failed, or whose files could not be rebuilt, by number. */
     private final NavigableMap<Long, RangeDescriptor> suspects = new ConcurrentSkipListMap<>();
 
     private volatile LruCache<Custody, RangeFile> files = new LruCache<>(CACHED_FILE_COUNT);
@@ -169,6 +169,11 @@ public final class RangeStore {
 
     NavigableMap<Long, RangeDescriptor> getSuspects() {
         return suspects;
+    }
+
+    /** Returns false if {@code range} is a suspect already, or there are too many. */
+    boolean addSuspect(RangeDescriptor range) {
+        return suspects.size() < MAX_SUSPECT_COUNT && suspects.putIfAbsent(range.number(), range) == null;
     }
 
     /** Returns range 0 once it is held, or null. */
@@ -332,8 +337,7 @@ public final class RangeStore {
         if (!Thread.currentThread().isInterrupted()
                 && number >= expired.rangeCount()
                 && !isLost(custody.range())
-                && suspects.size() < MAX_SUSPECT_COUNT
-                && suspects.putIfAbsent(number, custody.range()) == null) {
+                && addSuspect(custody.range())) {
             onDamage.accept(description);
         }
         return new HistoryUnavailableException(HistoryUnavailableException.Reason.DAMAGED, description);

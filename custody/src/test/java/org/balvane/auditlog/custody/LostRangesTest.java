@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.MemberSet;
@@ -124,6 +125,44 @@ class LostRangesTest {
     }
 
     @Test
+    void aLossThatTheRecoveryOmitsIsListedAndHoldsUpNoLaterRange() throws Exception {
+        RangeDescriptor hidden = readRange(1);
+        RangeDescriptor later = readRange(2);
+        for (int member = 1; member < 4; member++) {
+            Files.delete(shard.getNode(member).store.getLayout().getRangeFile(1));
+        }
+        chain.appendRecords(List.of(chain.signRecovery(chain.getHeight())));
+        shard.appendBlocks(1);
+        shard.startNodes();
+        TestNode wiped = shard.wipeNode(3);
+        for (int member = 0; member < 4; member++) {
+            shard.getNode(member).awaitsBackfill = true;
+        }
+
+        shard.runNodes();
+
+        assertThat(wiped.store.getSuspects().values()).containsExactly(hidden);
+        assertThat(wiped.store.getLayout().getRangeFile(later.number())).exists();
+        shard.assertBlocksReadBack(3, later.firstHeight(), later.lastHeight());
+        assertThat(findLostSpans(0, 1, 2, 3)).containsExactly(FragmentInventory.toSpan(hidden));
+    }
+
+    @Test
+    void aReportWithFalseIndexesContradictsAnHonestOne() throws Exception {
+        FragmentInventory honest = FragmentInventory.read(shard.getDirectory(0), null, true);
+        LogSpan span = honest.holdings().getFirst().span();
+
+        assertThat(honest.contradicts(FragmentInventory.read(shard.getDirectory(1), null, true)))
+                .isFalse();
+        assertThat(honest.contradicts(createInventory(FragmentInventory.toSpan(readRange(1)))))
+                .isFalse();
+        assertThat(honest.contradicts(createInventory(new LogSpan(1, span.lastHeight(), 0, 0))))
+                .isTrue();
+        assertThat(honest.contradicts(createInventory(new LogSpan(1, span.lastHeight() + 5, 0, 0))))
+                .isTrue();
+    }
+
+    @Test
     void aCatalogIsRebuiltFromAFullCopy() throws Exception {
         Path copy = directory.resolve("copy");
         TestNode full = shard.startNode(5, true);
@@ -135,6 +174,10 @@ class LostRangesTest {
 
         assertThat(new CustodyCatalog(new Disk(), CodedLayout.of(copy).getCatalog()).getSeries())
                 .isEqualTo(shard.getCoded());
+    }
+
+    private static FragmentInventory createInventory(LogSpan span) {
+        return new FragmentInventory(List.of(new FragmentInventory.Holding(span, 0, Bytes.EMPTY)));
     }
 
     private RangeDescriptor readRange(long number) throws IOException {

@@ -264,7 +264,8 @@ final class ReplicaSession implements AutoCloseable {
                 ranges.coded().endIndex(),
                 ranges.expired().endIndex(),
                 custody.countMissingFragments(),
-                custody.getFailedMembers());
+                custody.getFailedMembers(),
+                custody.listUnrepairedRanges());
     }
 
     private Response.HistoryStatus getHistoryStatus() {

@@ -400,7 +400,9 @@ public final class HistoryMaintenance {
 
     /** A copy of such heights may be the only one. */
     private boolean isLost(long firstHeight, long lastHeight) {
-        return coded.listLostSpans().stream().anyMatch(span -> span.overlapsHeights(firstHeight, lastHeight));
+        return coded.listLostSpans().stream().anyMatch(span -> span.overlapsHeights(firstHeight, lastHeight))
+                || coded.listDamagedRanges().stream()
+                        .anyMatch(range -> range.lastHeight() >= firstHeight && range.firstHeight() <= lastHeight);
     }
 
     /** Returns the start of {@code gap} up to the checkpoint after its first coded range, or null if this node holds no such range. */

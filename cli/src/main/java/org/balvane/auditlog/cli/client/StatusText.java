@@ -32,6 +32,9 @@ final class StatusText {
                     Objects.toString(node.getRelease(), "-"),
                     node.reason() + (node.error() == null ? "" : " [" + node.error() + "]")));
         }
+        shard.missingSpans()
+                .forEach(span -> text.append("  MISSING: several nodes have not rebuilt their fragments of " + span
+                        + "; if that lasts, too few remain\n"));
         shard.describeSlowMembers().forEach(sentence -> text.append("  SLOW: " + sentence + "\n"));
         List<NodeStatus.TermEnd> terms = shard.endedTerms();
         for (NodeStatus.TermEnd end : terms.subList(Math.max(0, terms.size() - SHOWN_TERM_COUNT), terms.size())) {

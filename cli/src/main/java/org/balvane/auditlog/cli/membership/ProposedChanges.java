@@ -31,7 +31,7 @@ final class ProposedChanges {
             paramLabel = "M=DESCRIPTOR",
             description =
                     "Rotate member M's keys, which keeps its addresses. Under another name, the newcomer takes M's number at once, with an empty disk.")
-    private Map<Integer, Path> memberDescriptors = Map.of();
+    private Map<String, Path> memberDescriptors = Map.of();
 
     @Option(
             names = "--add-member",
@@ -42,8 +42,9 @@ final class ProposedChanges {
     @Option(
             names = "--remove-member",
             paramLabel = "M",
-            description = "Retire member M. With --add-member, this replaces it.")
-    private List<Integer> removedMembers = List.of();
+            description =
+                    "Retire member M, which is a number or a name in every option. With --add-member, this replaces it.")
+    private List<String> removedMembers = List.of();
 
     @Option(
             names = "--recover",
@@ -69,14 +70,14 @@ final class ProposedChanges {
     private PolicyOptions policy = new PolicyOptions();
 
     private static final String NEWCOMER_REMEDY = "a newcomer needs new keys from 'member create'";
-    private static final Pattern NUMBER_PAIR = Pattern.compile("([0-9]{1,3}):([0-9]{1,10})");
+    private static final Pattern MEMBER_ITEM = Pattern.compile("([^:]+):([0-9]{1,10})");
 
     private record MemberItem(int member, int number) {}
 
     static ProposedChanges ofMembers(List<Path> addedDescriptors, List<Integer> removedMembers) {
         ProposedChanges changes = new ProposedChanges();
         changes.addedDescriptors = addedDescriptors;
-        changes.removedMembers = removedMembers;
+        changes.removedMembers = removedMembers.stream().map(String::valueOf).toList();
         return changes;
     }
 
@@ -89,8 +90,8 @@ final class ProposedChanges {
         }
         List<Member> members = updateMembers(chain);
         MemberSet retired = addMembers(chain, members);
-        for (int member : removedMembers) {
-            retired = retired.with(checkVoter("--remove-member", member, current));
+        for (String member : removedMembers) {
+            retired = retired.with(parseVoter("--remove-member", member, current));
         }
         return Descriptors.checkDeployable(new Configuration(
                 current.epoch() + 1,
@@ -107,8 +108,8 @@ final class ProposedChanges {
     private List<Member> updateMembers(ConfigurationChain chain) throws IOException {
         Configuration current = chain.getNewest();
         List<Member> members = new ArrayList<>(current.members());
-        for (Map.Entry<Integer, Path> entry : memberDescriptors.entrySet()) {
-            int number = checkVoter("--member number", entry.getKey(), current);
+        for (Map.Entry<String, Path> entry : memberDescriptors.entrySet()) {
+            int number = parseVoter("--member", entry.getKey(), current);
             members.set(number, applyDescriptor(chain, number, entry.getValue()));
         }
         addressesByNode.forEach((node, address) -> {
@@ -147,9 +148,23 @@ final class ProposedChanges {
         return retired;
     }
 
-    private static int checkVoter(String option, int member, Configuration current) {
-        if (!current.isVoter(FormatException.checkRange(option, member, 0, current.getSlotCount() - 1))) {
-            throw new FormatException(option + " is " + member + ", which is retired in epoch " + current.epoch());
+    /** Digits are always a number, even if a member has them as its name. */
+    private static int parseMember(String option, String text, Configuration current) {
+        if (text.matches("-?[0-9]{1,18}")) {
+            return FormatException.checkRange(option, Long.parseLong(text), 0, current.getSlotCount() - 1);
+        }
+        List<String> names = current.members().stream().map(Member::name).toList();
+        if (!names.contains(text)) {
+            throw new FormatException(
+                    option + " is '" + text + "'; expected a member's number or one of " + String.join(", ", names));
+        }
+        return names.indexOf(text);
+    }
+
+    private static int parseVoter(String option, String text, Configuration current) {
+        int member = parseMember(option, text, current);
+        if (!current.isVoter(member)) {
+            throw new FormatException(option + " is " + text + ", which is retired in epoch " + current.epoch());
         }
         return member;
     }
@@ -189,8 +204,16 @@ final class ProposedChanges {
 
     private List<RecoveryPoint> selectRecoveryPoints(ConfigurationChain chain) throws IOException {
         Map<Integer, List<SurvivorReport>> reportsByShard = new TreeMap<>();
+        Map<Path, SurvivorReport> reportsByFile = new TreeMap<>();
         for (Path file : reportFiles) {
             SurvivorReport report = SurvivorReport.read(file, chain);
+            reportsByFile.put(file, report);
+            reportsByFile.forEach((otherFile, other) -> {
+                if (other.shard() == report.shard() && report.fragments().contradicts(other.fragments())) {
+                    throw new FormatException(otherFile + " and " + file
+                            + " contradict each other on the indexes of a coded range; leave out the false report");
+                }
+            });
             reportsByShard
                     .computeIfAbsent(report.shard(), _ -> new ArrayList<>())
                     .add(report);
@@ -214,13 +237,13 @@ final class ProposedChanges {
     }
 
     private static MemberItem parseItem(String option, String text, Configuration current, int maxNumber) {
-        Matcher matcher = NUMBER_PAIR.matcher(text);
+        Matcher matcher = MEMBER_ITEM.matcher(text);
         if (!matcher.matches()) {
-            throw new FormatException(option + " names '" + text + "'; expected two numbers with a colon between them");
+            throw new FormatException(
+                    option + " names '" + text + "'; expected a member and a number with a colon between them");
         }
         return new MemberItem(
-                FormatException.checkRange(
-                        option + " member", Long.parseLong(matcher.group(1)), 0, current.getSlotCount() - 1),
-                FormatException.checkRange(option + " second number", Long.parseLong(matcher.group(2)), 0, maxNumber));
+                parseMember(option + " member", matcher.group(1), current),
+                FormatException.checkRange(option + " number", Long.parseLong(matcher.group(2)), 0, maxNumber));
     }
 }

@@ -78,7 +78,7 @@ public final class RecoveryCommand {
             @Option(
                             names = "--trust-fragments",
                             description =
-                                    "Do not read the fragments, which can take hours. If damaged ones hide a lost range, coding stops until another recovery.")
+                                    "Do not read the fragments, which can take hours. If damaged ones hide a lost range, 'status' names it, and coding stops until another recovery.")
                     boolean trustsFragments)
             throws IOException, VerificationException {
         ConfigurationChain chain = GenesisFile.read(node.getGenesisFile());

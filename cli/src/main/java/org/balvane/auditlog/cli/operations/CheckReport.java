@@ -125,7 +125,7 @@ final class CheckReport {
     }
 
     private void printLine(String result, String name, String detail) {
-        output.printf("%-8s%-13s%s%n", result, name, detail);
+        output.printf("%-7s %-14s %s%n", result, name, detail);
         output.flush();
     }
 }

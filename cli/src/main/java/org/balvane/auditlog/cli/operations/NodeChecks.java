@@ -69,7 +69,7 @@ final class NodeChecks {
             return CheckReport.checkDisk(dataDirectory);
         });
         if (!settings.fragmentStore().isEmpty() || !settings.s3ConfigFile().isEmpty()) {
-            report.run("store", this::checkFragmentStore);
+            report.run("fragment store", this::checkFragmentStore);
         }
         report.run("ownership", () -> ServiceAccountChecks.checkOwnership(dataDirectory, listInputPaths()));
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
@@ -66,6 +67,35 @@ class MemberCommandsTest {
         runCommand(0, arguments);
 
         assertThat(runCommand(2, arguments, "--member", "2=" + createMember(5))).contains("replaces 2 members");
+    }
+
+    @Test
+    void proposeTakesAMembersNameForItsNumber() {
+        Path newcomer = createMember(4);
+        Function<String, List<Object>> createArguments = prefix -> List.of(
+                "configuration",
+                "propose",
+                "--genesis=" + genesis,
+                "--output=" + directory.resolve("p.json"),
+                "--add-member=" + newcomer,
+                "--remove-member=" + prefix + "3",
+                "--move=" + prefix + "1:0=127.0.0.1:9000",
+                "--revoke=" + prefix + "2:7",
+                "--member=" + prefix + "0=" + home.resolve("descriptor.json"));
+        runMemberCommand(0, "rotate");
+
+        assertThat(runCommand(0, createArguments.apply("m"))).isEqualTo(runCommand(0, createArguments.apply("")));
+        assertThat(runCommand(2, createArguments.apply("x")))
+                .contains("expected a member's number or one of m0, m1, m2, m3");
+    }
+
+    @Test
+    void checkSeparatesItsLongestLabelFromTheFinding() {
+        Path store = directory.resolve("absent");
+        runMemberCommand(0, "join", "--new-cluster", "--set", "fragment_store='" + store + "'");
+
+        assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml")))
+                .contains("FAILED  fragment store the fragment store " + store, "ok      settings       member 0");
     }
 
     @Test

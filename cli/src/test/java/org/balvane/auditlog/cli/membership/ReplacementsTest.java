@@ -60,6 +60,7 @@ final class ReplacementsTest {
                 Arrays.stream(MemberSet.parse(holders, memberCount).toArray())
                         .boxed()
                         .toList(),
+                List.of(),
                 List.of());
         String problem = new Replacements(MemberSet.parse(replaced, memberCount), false).findProblem(status);
         assertThat(String.valueOf(problem)).contains(isAllowed ? "null" : "hold their fragments");

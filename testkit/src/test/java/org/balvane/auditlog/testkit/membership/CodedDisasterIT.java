@@ -120,6 +120,48 @@ class CodedDisasterIT {
     }
 
     @Test
+    void aLossThatAFalseReportHidesIsNamedByStatusAndRecordedByTheNextRecovery() throws Exception {
+        startCluster(4);
+        appendBatch("old");
+        waitUntilCoded(BATCH_ENTRY_COUNT);
+        waitUntil(
+                "the survivor has deleted its full copy",
+                () -> SegmentFiles.list(path.getMember(2).getDataDirectory(0)).stream()
+                        .noneMatch(file -> file.firstHeight() == 1));
+        runbook.loseDisks(0, 1);
+        assertThat(runbook.orderRestart(2, 3)).doesNotContain("fragments");
+        // Member 3 supplies none of the fragments that its report lists.
+        runbook.loseDisks(3);
+        runbook.startNodes(cluster.getNodes());
+
+        waitUntil("status names the hidden loss", () -> {
+            JsonNode span = readStatus().at("/shards/0/missing_spans/0");
+            return span.path("first_index").asLong(-1) == 0
+                    && span.path("end_index").asLong(-1) == BATCH_ENTRY_COUNT;
+        });
+        assertThat(runSuccessfully("status", "--client", path.getMember(0).getClientFile()))
+                .containsPattern("MISSING: .* heights 1 to [0-9]+ \\(indexes 0 to 99\\)");
+        appendBatch("new");
+        assertThat(readLog().expectExitCode(2).errors()).contains("no node of shard 0 serves that part of the log");
+        cluster.stop(cluster.getNodes());
+        Auditlog.run(
+                        "audit",
+                        "--genesis",
+                        path.getGenesisFile(),
+                        path.getMember(0).path(),
+                        path.getMember(1).path(),
+                        path.getMember(2).path())
+                .expectExitCode(1);
+
+        runbook = new RecoveryRunbook(cluster, Files.createDirectory(directory.resolve("second")));
+        assertThat(runbook.orderRestart(0, 1, 2))
+                .containsPattern("too few fragments remain of heights 1 to [0-9]+ \\(indexes 0 to 99\\)");
+        runbook.startNodes(cluster.getNodes());
+        waitUntilCoded(2 * BATCH_ENTRY_COUNT);
+        assertThat(readStatus().at("/shards/0/missing_spans")).isEmpty();
+    }
+
+    @Test
     void anArchiveKeepsTheRangesWhoseFragmentsAreAllLost() throws Exception {
         startCluster(4, "--set=keep_full_copies = true");
         appendBatch("old");

@@ -1,7 +1,9 @@
 package org.balvane.auditlog.transport.api;
 
+import java.util.List;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.MemberSet;
 
 /**
@@ -11,11 +13,28 @@ import org.balvane.auditlog.format.MemberSet;
  * @param expiredSize the first of those, whose retention has ended
  * @param missingFragmentCount the certified ranges of which the node has no intact fragment
  * @param failedMembers the members that have failed the node's last challenge
+ * @param unrepairedRanges the oldest ranges whose fragments the node has found damaged or has failed to rebuild
  */
-public record CustodyStatus(long codedSize, long expiredSize, long missingFragmentCount, MemberSet failedMembers)
+public record CustodyStatus(
+        long codedSize,
+        long expiredSize,
+        long missingFragmentCount,
+        MemberSet failedMembers,
+        List<LogSpan> unrepairedRanges)
         implements Response {
+    private static final int MAX_RANGE_COUNT = 4096;
+
+    public CustodyStatus {
+        unrepairedRanges = unrepairedRanges.stream().limit(MAX_RANGE_COUNT).toList();
+    }
+
     static CustodyStatus readFrom(Decoder decoder) {
-        return new CustodyStatus(decoder.readU64(), decoder.readU64(), decoder.readU64(), MemberSet.readFrom(decoder));
+        return new CustodyStatus(
+                decoder.readU64(),
+                decoder.readU64(),
+                decoder.readU64(),
+                MemberSet.readFrom(decoder),
+                decoder.readList("unrepaired range", MAX_RANGE_COUNT, LogSpan::readFrom));
     }
 
     @Override
@@ -23,6 +42,7 @@ public record CustodyStatus(long codedSize, long expiredSize, long missingFragme
         encoder.writeI64(codedSize)
                 .writeI64(expiredSize)
                 .writeI64(missingFragmentCount)
-                .write(failedMembers);
+                .write(failedMembers)
+                .writeList(unrepairedRanges);
     }
 }
