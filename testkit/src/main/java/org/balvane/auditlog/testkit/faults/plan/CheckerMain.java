@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.FormatException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,6 +63,12 @@ public final class CheckerMain {
                 description = "Members that also use the gateway and auditlog append.")
         int frontEndCount;
 
+        @Option(
+                names = "--checked-logs",
+                defaultValue = "100",
+                description = "Members whose own final logs are checked. On coded history, each rebuilds its log from its peers.")
+        int checkedLogCount;
+
         @Option(names = "--seed", defaultValue = "1", description = "Selects the random plan.")
         long seed;
 
@@ -95,6 +103,7 @@ public final class CheckerMain {
                     rate,
                     Math.min(clientCount, hosts.size()),
                     frontEndCount,
+                    FormatException.checkRange("--checked-logs", checkedLogCount, 1, Limits.MAX_MEMBER_COUNT),
                     oldRoot == null ? null : oldRoot.toRealPath().toString());
             new RunDirectory(clusterDirectory).prepareRun(settings, plan, nodeSettings);
         }
@@ -187,7 +196,7 @@ public final class CheckerMain {
         runner.runPlan();
         Thread.sleep(Math.max(0, runner.getEndMillis() + 1000 * lingerSeconds - System.currentTimeMillis()));
         runner.stopMember();
-        if (!host.run().readEpochs().getLeavers().contains(host.member())) {
+        if (host.run().readLogHosts().contains(host.member())) {
             host.checkMember();
         }
     }
@@ -195,7 +204,7 @@ public final class CheckerMain {
     @Command(
             name = "leaver",
             description =
-                    "Write the report of a member that has left. Run it on a remaining member's host, after that has ended.")
+                    "Write the report of a member that has left, or is beyond --checked-logs. Run it on a host that has written its own.")
     void checkLeaver(
             @Option(
                             names = "--directory",

@@ -70,10 +70,9 @@ public final class LocalRun {
             runner.stopMember();
             return runner;
         });
-        MemberSet leavers = template.readEpochs().getLeavers();
-        MemberHost remaining =
-                hosts.get(MemberSet.ofAll(hosts.size()).subtract(leavers).toArray()[0]);
-        return applyConcurrently(hosts, host -> host.checkAgainst(leavers.contains(host.member()) ? remaining : host));
+        MemberSet logHosts = template.readLogHosts();
+        MemberHost firstLogHost = hosts.get(logHosts.toArray()[0]);
+        return applyConcurrently(hosts, host -> host.checkAgainst(logHosts.contains(host.member()) ? host : firstLogHost));
     }
 
     private interface Task<T, R> {

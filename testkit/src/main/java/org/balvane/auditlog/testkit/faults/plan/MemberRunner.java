@@ -108,7 +108,7 @@ public final class MemberRunner {
         }
         if (!epochs.getLeavers().contains(host.member())) {
             awaitCatchUp();
-            if (epochs.codesHistory()) {
+            if (epochs.codesHistory() && host.run().readLogHosts().contains(host.member())) {
                 rebuildFullCopies();
             }
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
+import org.balvane.auditlog.format.MemberSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ public record RunDirectory(Path path) {
      * @param rate entries a second of all members together
      * @param clientCount how many members, from member 0 on, have clients
      * @param frontEndCount how many members, from member 0 on, also append through the gateway and the command
+     * @param checkedLogCount how many of the members that remain, from the lowest number on, supply their own final logs
      * @param oldRoot a built checkout from which nodes start until their upgrade step, or null
      */
     public record Settings(
@@ -28,6 +30,7 @@ public record RunDirectory(Path path) {
             int rate,
             int clientCount,
             int frontEndCount,
+            int checkedLogCount,
             @Nullable String oldRoot) {}
 
     /** Generates the cluster, and the signed configurations that the plan submits. */
@@ -82,6 +85,13 @@ public record RunDirectory(Path path) {
 
     PlannedEpochs readEpochs() throws IOException {
         return PlannedEpochs.of(this, readPlan());
+    }
+
+    /** Returns the members whose final logs are checked. The others' histories are checked against one of those. */
+    MemberSet readLogHosts() throws IOException {
+        Settings settings = readSettings();
+        MemberSet remaining = MemberSet.ofAll(settings.hosts().size()).subtract(readEpochs().getLeavers());
+        return remaining.filter(member -> remaining.getRank(member) < settings.checkedLogCount());
     }
 
     Path getMemberDirectory(int member) {
