@@ -128,6 +128,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Checking the promises while the members change](changes-under-load.md)
 - [Disaster recovery by ordinary consensus](disaster-recovery.md)
 - [What a disaster recovery loses: readers, withheld blocks and coded ranges](losses-after-a-recovery.md)
+- [A recovery report that hides a lost range](hidden-losses.md)
 - [Ceremony files on each member's own nodes](ceremony-files-on-own-nodes.md)
 - [Revoking the certificates of operators and nodes](certificate-revocation.md)
 
