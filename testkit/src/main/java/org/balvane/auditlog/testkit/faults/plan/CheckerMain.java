@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
-import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.format.FormatException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +8,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.balvane.auditlog.checker.verdict.ClusterCheck;
 import org.balvane.auditlog.checker.verdict.MemberReport;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.history.HistoryFile;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,8 @@ public final class CheckerMain {
         @Option(
                 names = "--checked-logs",
                 defaultValue = "100",
-                description = "Members whose own final logs are checked. On coded history, each rebuilds its log from its peers.")
+                description =
+                        "Members whose own final logs are checked. On coded history, each rebuilds its log from its peers.")
         int checkedLogCount;
 
         @Option(names = "--seed", defaultValue = "1", description = "Selects the random plan.")

@@ -72,7 +72,8 @@ public final class LocalRun {
         });
         MemberSet logHosts = template.readLogHosts();
         MemberHost firstLogHost = hosts.get(logHosts.toArray()[0]);
-        return applyConcurrently(hosts, host -> host.checkAgainst(logHosts.contains(host.member()) ? host : firstLogHost));
+        return applyConcurrently(
+                hosts, host -> host.checkAgainst(logHosts.contains(host.member()) ? host : firstLogHost));
     }
 
     private interface Task<T, R> {

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.testkit.faults.plan;
 
-import org.balvane.auditlog.format.MemberSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.testkit.faults.system.Programs;
@@ -90,7 +90,8 @@ public record RunDirectory(Path path) {
     /** Returns the members whose final logs are checked. The others' histories are checked against one of those. */
     MemberSet readLogHosts() throws IOException {
         Settings settings = readSettings();
-        MemberSet remaining = MemberSet.ofAll(settings.hosts().size()).subtract(readEpochs().getLeavers());
+        MemberSet remaining =
+                MemberSet.ofAll(settings.hosts().size()).subtract(readEpochs().getLeavers());
         return remaining.filter(member -> remaining.getRank(member) < settings.checkedLogCount());
     }
 
