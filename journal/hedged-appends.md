@@ -82,3 +82,11 @@ The failed assertion left the leader paused. Two later tests took a second of th
 | Hedge only if the standby has a newer checkpoint | Not built. A shard with one producer adds none until its idle block, so that hedge would come up to 750 ms later. And a follower can be descheduled after the election too |
 | A longer silence, only in the test | Not built. It would hide a node that answers no status request during a sync or an election |
 | **New producers, at home before the fault, and up to ten trials of which one must have no hedge** | Chosen. Scheduling only adds hedges. It misses a defect that causes hedges only sometimes; `HedgingTest` checks the decision in single trials |
+
+An independent tester (a model) found those trials less strict: a defect that hedges in 70% of them would pass 97% of the time. They were replaced by one trial in which every hedge needs evidence.
+A monitor requests each home node's status every 5 ms, and a hedge fails the test unless that node was then silent for 35 ms. The node must also not be blocked for half of the trial. Both tests run alone, since on starved cores nodes were that silent for up to 92% of the time.
+
+| Evidence | A client that hedges whenever its standby is available | The real client, five copies on six cores |
+|---|---|---|
+| A silence at any time of the trial | Failed 1 of 2 runs | Not run |
+| **A silence within 50 ms of the hedge** | Failed 4 of 4 | Passed 16 of 16, with two hedges |

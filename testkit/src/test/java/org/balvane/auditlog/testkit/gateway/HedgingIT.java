@@ -8,10 +8,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,7 +38,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -55,7 +58,11 @@ final class HedgingIT {
     /** Longer than a producer needs to dial its standby node, and to return to its home node. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
 
-    private static final int MAX_TRIAL_COUNT = 10;
+    /** While receipts are late, a producer must hedge if its node answers 41 ms after the standby. A busy machine causes such delays. */
+    private static final Duration HEDGED_SILENCE = Duration.ofMillis(35);
+
+    /** Shorter than the slowest sync of these tests and than an election. */
+    private static final Duration BLOCKED_SILENCE = Duration.ofMillis(300);
 
     @TempDir
     static Path root;
@@ -74,11 +81,7 @@ final class HedgingIT {
         CompletableFuture<List<Long>> appendBatch(String key, List<String> texts) throws Exception;
     }
 
-    private record HedgeCounts(long library, long gateway) {
-        long getTotal() {
-            return library + gateway;
-        }
-    }
+    private record HedgeCounts(long library, long gateway) {}
 
     @BeforeAll
     static void startCluster() throws Exception {
@@ -115,8 +118,6 @@ final class HedgingIT {
         Files.deleteIfExists(gateway.getFile("gateway.log"));
         gateway.start();
         clients = new ClientPool(cluster.getDirectory(), MemberSet.ofAll(MEMBER_COUNT), ClientOptions.DEFAULT, 2);
-        senders.clear();
-        isStopped = false;
         for (int member = 0; member < MEMBER_COUNT; member++) {
             AuditLogClient client = clients.getClient(member);
             senders.add(new Sender(BATCH_ENTRY_COUNT, (key, texts) -> appendThroughLibrary(client, key, texts)));
@@ -161,7 +162,7 @@ final class HedgingIT {
     @Test
     void pausedHomeNodeIsHedged() throws Exception {
         for (int round = 0; round < 3; round++) {
-            HedgeCounts before = waitUntilProducersAreHome(MemberSet.of(HOME));
+            HedgeCounts before = waitUntilProducersAreHome();
             cluster.pause(HOME_NODE);
             try {
                 waitForNewReceipts();
@@ -169,7 +170,10 @@ final class HedgingIT {
                 cluster.resume(HOME_NODE);
             }
             assertThat(clients.getClient(HOME).getHedgeCount()).isGreaterThan(before.library());
-            assertThat(readHedgeCounts(MemberSet.of(HOME)).gateway())
+            assertThat(readGatewayHedgeTimes())
+                    .as("the hedges in the gateway's log")
+                    .isNotEmpty();
+            assertThat(readHedgeCounts().gateway())
                     .as("hedges of the gateway's direct and spooled producers")
                     .isGreaterThanOrEqualTo(before.gateway() + 2);
             Thread.sleep(SETTLING_TIME);
@@ -195,48 +199,72 @@ final class HedgingIT {
     }
 
     @Test
-    void failedLeaderCausesNoHedgeByOtherMembers() throws Exception {
-        expectTrialWithoutHedge(() -> {
-            int leader = getLeader();
-            List<NodeId> leaderNode = List.of(new NodeId(leader, 0));
-            MemberSet followers = MemberSet.ofAll(MEMBER_COUNT).without(leader);
-            HedgeCounts before = waitUntilProducersAreHome(followers);
+    @Tag("exclusive")
+    void failedLeaderCausesNoHedgeByOtherMembers() throws Throwable {
+        int leader = getLeader();
+        List<NodeId> leaderNode = List.of(new NodeId(leader, 0));
+        expectNoHedgeFromResponsiveNodes(MemberSet.ofAll(MEMBER_COUNT).without(leader), () -> {
             cluster.pause(leaderNode);
             waitForNewReceipts();
-            long hedgeCount = readHedgeCounts(followers).getTotal() - before.getTotal();
-            cluster.kill(leaderNode);
-            return hedgeCount;
         });
+        cluster.kill(leaderNode);
     }
 
     /** Slow syncs on every node make all receipts several times as late as the clients expect. */
     @Test
-    void overloadCausesNoHedge() throws Exception {
-        expectTrialWithoutHedge(() -> {
-            MemberSet members = MemberSet.ofAll(MEMBER_COUNT);
-            HedgeCounts before = waitUntilProducersAreHome(members);
+    @Tag("exclusive")
+    void overloadCausesNoHedge() throws Throwable {
+        expectNoHedgeFromResponsiveNodes(MemberSet.ofAll(MEMBER_COUNT), () -> {
             for (int delayMillis : List.of(150, 400)) {
                 setSyncDelay(Duration.ofMillis(delayMillis));
                 Thread.sleep(SETTLING_TIME);
                 waitForNewReceipts();
             }
-            return readHedgeCounts(members).getTotal() - before.getTotal();
         });
     }
 
     /**
-     * While receipts are late, a producer must hedge if its node answers some 40 ms after the standby, and a busy machine
-     * deschedules nodes for that long. That only adds hedges, so the fault's own are the minimum over several trials.
-     * {@code trial} returns its number of hedges. The client's {@code HedgingTest} covers the decision without this noise.
+     * A producer of {@code members} may hedge during {@code fault} only while a monitor sees its home node silent, and the fault itself
+     * must not block that node. Other silences are rare only on an idle machine, so the callers run alone.
      */
-    private void expectTrialWithoutHedge(Callable<Long> trial) throws Exception {
-        List<Long> hedgeCounts = new ArrayList<>(List.of(trial.call()));
-        while (hedgeCounts.getLast() > 0 && hedgeCounts.size() < MAX_TRIAL_COUNT) {
-            stopProducers();
-            startProducers();
-            hedgeCounts.add(trial.call());
+    private void expectNoHedgeFromResponsiveNodes(MemberSet members, Executable fault) throws Throwable {
+        waitUntil("the producers use their home nodes", () -> areProducersAtHome(members));
+        Map<Integer, SilenceMonitor> monitors = new TreeMap<>();
+        List<Instant> gatewayHedgeTimes;
+        try {
+            for (int member : members) {
+                monitors.put(member, new SilenceMonitor(clients.getClient(member), member));
+            }
+            Instant start = Instant.now();
+            fault.execute();
+            gatewayHedgeTimes =
+                    readGatewayHedgeTimes().stream().filter(start::isBefore).toList();
+        } finally {
+            monitors.values().forEach(SilenceMonitor::close);
         }
-        assertThat(hedgeCounts).as("the hedges in each trial").contains(0L);
+        for (int member : members) {
+            SilenceMonitor monitor = monitors.get(member);
+            assertThat(monitor.computeSilentShare(BLOCKED_SILENCE))
+                    .as("the share of the time in which node %d was blocked", member)
+                    .isLessThan(0.5);
+            List<Instant> hedgeTimes = new ArrayList<>(monitor.listHedgeTimes());
+            hedgeTimes.addAll(member == HOME ? gatewayHedgeTimes : List.of());
+            for (Instant time : hedgeTimes) {
+                assertThat(monitor.wasSilentAt(time, HEDGED_SILENCE))
+                        .as("node %d was silent when its member hedged at %s", member, time)
+                        .isTrue();
+            }
+        }
+    }
+
+    /** Returns when the gateway's producers hedged away from their home node. */
+    private List<Instant> readGatewayHedgeTimes() throws IOException {
+        return gateway.readLog()
+                .lines()
+                .filter(line -> line.matches(
+                        ".* leaving member " + HOME + " .* (is silent|is behind its shard|has a slow uplink), .*"))
+                .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))))
+                .toList();
     }
 
     private static void setSyncDelay(Duration delay) throws IOException {
@@ -245,25 +273,26 @@ final class HedgingIT {
         }
     }
 
-    /** Returns counts that were read before the producers were seen at home, so that every later hedge adds to them. */
-    private HedgeCounts waitUntilProducersAreHome(MemberSet members) throws Exception {
+    /** Returns counts that were read before the producers of {@link #HOME} were seen at home, so that every later hedge adds to them. */
+    private HedgeCounts waitUntilProducersAreHome() throws Exception {
         AtomicReference<HedgeCounts> counts = new AtomicReference<>();
-        waitUntil("the producers of the gateway and of " + members + " use their home nodes", () -> {
-            counts.set(readHedgeCounts(members));
-            return countGatewayProducersAtHome() >= 2
-                    && IntStream.of(members.toArray())
-                            .allMatch(member ->
-                                    ClientInternals.getLastAppendMember(clients.getClient(member), 0) == member);
+        waitUntil("the producers use their home node", () -> {
+            counts.set(readHedgeCounts());
+            return areProducersAtHome(MemberSet.of(HOME));
         });
         return counts.get();
     }
 
-    private HedgeCounts readHedgeCounts(MemberSet members) throws Exception {
-        return new HedgeCounts(
-                IntStream.of(members.toArray())
-                        .mapToLong(member -> clients.getClient(member).getHedgeCount())
-                        .sum(),
-                (long) gateway.readMetric("hedges_total"));
+    private HedgeCounts readHedgeCounts() throws Exception {
+        return new HedgeCounts(clients.getClient(HOME).getHedgeCount(), (long) gateway.readMetric("hedges_total"));
+    }
+
+    /** Covers the gateway, and the library's producers of {@code members}. */
+    private boolean areProducersAtHome(MemberSet members) throws IOException {
+        return countGatewayProducersAtHome() >= 2
+                && IntStream.of(members.toArray())
+                        .allMatch(
+                                member -> ClientInternals.getLastAppendMember(clients.getClient(member), 0) == member);
     }
 
     private long countGatewayProducersAtHome() throws IOException {
