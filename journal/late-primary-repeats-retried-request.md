@@ -14,3 +14,6 @@ The import of the peer's entries began 10 minutes before *now*, but the spooled 
 | **Advance the time once per round trip** | Chosen: one more key in a batch that is written anyway |
 
 The cost is a read of the log that grows with the downtime, if the spool is not empty. `GatewayFailoverIT` restarts the primary with its clock an hour ahead.
+
+**The same kind, found by reading the fix.** A primary that was suspended reads the old request from its socket when it resumes, and takes it *now*. So in a pair an import also skips nothing since the process started.
+That costs a running gateway nothing, because it follows the log anyway.

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * later entry of the peer makes it conflict. So no timing or partition lets both save an entry (journal/gateway-failover.md). Thread-safe.
  */
 final class ForeignEntries {
-    /** How far an import reads back from the time at which the queue took its oldest unsaved entry. */
+    /** How long before a request reached this gateway another one may have saved it. */
     private static final Duration RETRY_WINDOW = Duration.ofMinutes(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(ForeignEntries.class);
@@ -51,6 +51,8 @@ final class ForeignEntries {
     private final RetryScope scope;
     private final Bytes endKey;
     private volatile boolean hasEntries;
+    /** A request can wait in a socket for as long as this process is suspended, so no part of the log since then is skipped. */
+    private volatile long followStartMillis = System.currentTimeMillis();
 
     ForeignEntries(StoreContext context, ProducerStream stream, ShardQueue queue, RetryScope scope) {
         this.context = context;
@@ -148,23 +150,35 @@ final class ForeignEntries {
     }
 
     private long findFirstIndex() throws IOException, VerificationException, InterruptedException {
-        long windowIndex =
-                context.client().findFirstIndexSince(shard, queue.readBacklogStartMillis() - RETRY_WINDOW.toMillis());
-        discardIndexesOfLostLog();
+        long windowIndex = findWindowIndex();
+        if (discardIndexesOfLostLog()) {
+            followStartMillis = System.currentTimeMillis();
+            windowIndex = findWindowIndex();
+        }
         return Math.max(windowIndex, Math.max(readImportedEnd(), queue.readAppendedEnd()));
     }
 
-    /** After a disaster recovery the shard may give the indexes that were read already to other entries. */
-    private synchronized void discardIndexesOfLostLog() {
+    private long findWindowIndex() throws IOException, VerificationException, InterruptedException {
+        long arrivalMillis = queue.readBacklogStartMillis();
+        if (scope == RetryScope.FAILOVER_PEER) {
+            arrivalMillis = Math.min(arrivalMillis, followStartMillis);
+        }
+        return context.client().findFirstIndexSince(shard, arrivalMillis - RETRY_WINDOW.toMillis());
+    }
+
+    /** After a disaster recovery the shard may give the indexes that were read already to other entries. Returns whether it may. */
+    private synchronized boolean discardIndexesOfLostLog() {
         ConfigurationChain chain = context.client().getConfigurations();
         Bytes epochKey = Progress.encodeKey("imported-epoch", queue.getSpool(), shard);
-        if (chain.computeRetainedHeight(shard, (int) database.findNumber(epochKey)) != Long.MAX_VALUE) {
+        boolean isLost = chain.computeRetainedHeight(shard, (int) database.findNumber(epochKey)) != Long.MAX_VALUE;
+        if (isLost) {
             database.write(batch -> {
                 batch.putNumber(endKey, 0);
                 queue.discardAppendedEnd(batch);
                 batch.putNumber(epochKey, chain.getEpoch());
             });
         }
+        return isLost;
     }
 
     /** Returns once they are durable. */

@@ -153,6 +153,24 @@ final class GatewayFailoverIT {
         expectRestartedPrimaryToSkipSavedEntries(shim.getCommandPrefix(0));
     }
 
+    @Test
+    void primaryThatResumesAnHourLaterSkipsWhatTheStandbyHasSaved() throws Exception {
+        ExternalPrograms.requireProgram("cc", "gcc");
+        Shim shim = new Shim(root.resolve("shim"), 1);
+        try (GatewayProcess primary = createGateway(0, "primary").start(shim.getCommandPrefix(0));
+                GatewayProcess standby = createGateway(1, "standby").start()) {
+            saveEntry(new AtomicReference<>(primary), "first");
+            primary.sendSignal("STOP");
+            long index = saveEntry(new AtomicReference<>(standby), "retried");
+            standby.kill();
+            shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
+            primary.sendSignal("CONT");
+
+            assertThat(saveEntry(new AtomicReference<>(primary), "retried")).isEqualTo(index);
+            assertThat(primary.readOwnEntries(KEY)).containsExactly("first", "retried");
+        }
+    }
+
     private void expectRestartedPrimaryToSkipSavedEntries(List<String> restartCommandPrefix) throws Exception {
         try (GatewayProcess primary = createGateway(0, "primary").start();
                 GatewayProcess standby = createGateway(1, "standby").start()) {
