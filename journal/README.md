@@ -103,6 +103,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [A heap that only live data enlarges](fixed-heap.md)
 - [Four hops and cheaper blocks, on 45 machines](four-hops-on-45-machines.md)
 - [Fewer batches, coding and failures, on 45 machines](fewer-batches-on-45-machines.md)
+- [Restarts, stalls and lagging candidates under load](restarts-under-load.md)
 - [The release on 540 nodes](release-on-540-nodes.md)
 
 ## Storage and history
