@@ -100,6 +100,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [What the event loop, the transport and the JVM cost a node](event-loop-cost.md)
 - [What is left in a batch and in a wake-up](wake-ups.md)
 - [What the compilers cost a new node](warm-start.md)
+- [A p99 of 400 ms that the protocol did not cause](late-compilation.md)
 - [A heap that only live data enlarges](fixed-heap.md)
 - [Four hops and cheaper blocks, on 45 machines](four-hops-on-45-machines.md)
 - [Fewer batches, coding and failures, on 45 machines](fewer-batches-on-45-machines.md)
