@@ -44,6 +44,10 @@ That member had consented, so the manual says to consent only when no rollback i
 That check failed at once, for a reason that I had not expected. `upgrade activate` asked every node for its status, and 71dec37a counts an unknown request as malformed and closes the connection.
 The command now asks only the member's own nodes. `status` still sends that request last, and shows no release for such a node.
 
+The check later failed now and then on busy machines. A new client whose receipts are late asks its node for its load, on a separate connection because 71dec37a closes it.
+A pause of 1.5 s reproduced this: one query, and one malformed message at that node. The client cannot learn a node's release without such a request, so the query stays.
+The client logs it, and the test allows a node of the previous release one malformed message for each logged query.
+
 A node of 71dec37a that was started on a data directory of version 4 exited with "the ledger version is 4; expected 1 to 3". The new release then ran on the directory again.
 
 ## The longest wait

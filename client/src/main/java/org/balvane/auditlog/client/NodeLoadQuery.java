@@ -4,6 +4,8 @@ import java.util.function.Consumer;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response.NodeLoad;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks a late producer's node for the two causes that look like an overload of the shard, but are no reason for an {@link AdmissionLimit}. A
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * #isWarmingUp} may run outside the shard's event loop.
  */
 final class NodeLoadQuery {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLoadQuery.class);
+
     /** Entries that are saved sooner cause no query. It leaves time for the answer before a limit can begin. */
     private static final long SLOW_RECEIPT_MILLIS = 600;
 
@@ -40,7 +44,8 @@ final class NodeLoadQuery {
             nextQueryMillis = Long.MAX_VALUE;
             // A cold node is slow to answer.
             setWarmupMillis(NodeLoad.MAX_WARMUP_MILLIS);
-            // A node that does not know the request may close the connection.
+            // A node that does not know the request may count it as malformed, and close the connection.
+            LOG.debug("asking member {} in shard {} for its load", active.getMember(), shard.getShard());
             shard.handle(
                     shard.callOnce(active.getMember(), new Request.GetLoad(), NodeLoad.class),
                     load -> {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -144,13 +145,21 @@ final class RollingUpgradeIT implements LaunchHooks {
         startNodes(listNodes(member));
     }
 
-    /** A node counts a message that its release cannot decode as malformed, and a file that it cannot read as damage. */
+    /**
+     * A node counts a message that its release cannot decode as malformed, and a file that it cannot read as damage. The only such
+     * message allowed is a client's optional load query to the previous release.
+     */
     private void stopMember(int member) throws Exception {
         for (NodeId node : listNodes(member)) {
-            assertThat(cluster.getProbe(node).readMetricValues())
-                    .as("the metrics of %s", node)
-                    .containsEntry("auditlog_transport_malformed_messages_total", 0.0)
-                    .containsEntry("auditlog_damage_reports_total", 0.0);
+            Map<String, Double> metrics = cluster.getProbe(node).readMetricValues();
+            assertThat(metrics).as("the metrics of %s", node).containsEntry("auditlog_damage_reports_total", 0.0);
+            long queryCount = 0;
+            for (SteadyAppend append : appends) {
+                queryCount += upgradedMembers.contains(member) ? 0 : append.countLoadQueries(node);
+            }
+            assertThat(metrics.get("auditlog_transport_malformed_messages_total"))
+                    .as("the malformed messages of %s", node)
+                    .isLessThanOrEqualTo((double) queryCount);
         }
         cluster.stop(listNodes(member));
     }
