@@ -175,6 +175,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [The load generator](load-generator.md)
 - [The independent promise check](promise-check.md)
 - [An hour under faults, and twelve shards on one machine](soak.md)
+- [Rerunning the testers' scripts after interface changes](rerunning-the-testers-scripts.md)
 
 ## Documentation
 
