@@ -211,9 +211,14 @@ public final class AuditLogClient implements AutoCloseable {
 
     /** Connects to every shard ahead of time, so that the first appends are as fast as later ones. */
     public CompletableFuture<Void> prepareAppends() throws IOException {
+        return prepareAppends(IntStream.range(0, shards.size()).boxed().toList());
+    }
+
+    /** Connects only to {@code shardNumbers}. */
+    public CompletableFuture<Void> prepareAppends(List<Integer> shardNumbers) throws IOException {
         ProducerStream stream = getAutomaticStream();
-        return CompletableFuture.allOf(IntStream.range(0, shards.size())
-                .mapToObj(shard -> stream.getAutomaticPipeline(shard).prepare())
+        return CompletableFuture.allOf(shardNumbers.stream()
+                .map(shard -> stream.getAutomaticPipeline(shard).prepare())
                 .toArray(CompletableFuture[]::new));
     }
 

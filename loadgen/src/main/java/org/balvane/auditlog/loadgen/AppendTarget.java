@@ -1,6 +1,7 @@
 package org.balvane.auditlog.loadgen;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -17,8 +18,8 @@ public interface AppendTarget extends AutoCloseable {
         }
     }
 
-    /** Connects ahead of the first entry. */
-    void prepareAppends() throws IOException, ExecutionException, InterruptedException;
+    /** Connects ahead of the first entry, which is for one of {@code shards}. */
+    void prepareAppends(List<Integer> shards) throws IOException, ExecutionException, InterruptedException;
 
     /** Appends {@code entry} for {@code member}, without waiting for buffer space. */
     CompletableFuture<Result> appendEntry(int member, Entry entry) throws IOException, InterruptedException;

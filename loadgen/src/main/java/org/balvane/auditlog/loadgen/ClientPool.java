@@ -38,11 +38,11 @@ public final class ClientPool implements AppendTarget {
         return Objects.requireNonNull(clients.get(member));
     }
 
-    /** Connects each member's client to every shard, one member at a time. */
+    /** Connects each member's client to {@code shards}, one member at a time. */
     @Override
-    public void prepareAppends() throws IOException, ExecutionException, InterruptedException {
+    public void prepareAppends(List<Integer> shards) throws IOException, ExecutionException, InterruptedException {
         for (AuditLogClient client : clients.values()) {
-            CompletableFuture<Void> prepared = client.prepareAppends();
+            CompletableFuture<Void> prepared = client.prepareAppends(shards);
             prepared.get();
         }
     }

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -87,7 +88,7 @@ public final class GatewayPool implements AppendTarget {
     }
 
     @Override
-    public void prepareAppends() throws IOException, InterruptedException {
+    public void prepareAppends(List<Integer> shards) throws IOException, InterruptedException {
         for (Map.Entry<Integer, Gateway> gateway : gateways.entrySet()) {
             ChannelPool connections = gateway.getValue().connections;
             Future<Channel> connection = connections.acquire().await();

@@ -136,7 +136,7 @@ public final class BenchCommand implements Callable<Integer> {
                 AppendTarget target = gatewayMode == null
                         ? new ClientPool(directory, senders, options, threads)
                         : new GatewayPool(directory, senders, gatewayMode, options.timeout(), threads)) {
-            target.prepareAppends();
+            target.prepareAppends(shards);
             RunResult result = new Measurement(
                             cluster, target, observer, senders, shards, startTime, load.warmup(), load.duration())
                     .run(load.workload(), history);

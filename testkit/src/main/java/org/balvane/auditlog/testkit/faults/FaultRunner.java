@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.loadgen.LoadGenerator;
 import org.balvane.auditlog.loadgen.result.Tallies;
@@ -53,7 +54,8 @@ final class FaultRunner {
                 .formatted(schedule.memberCount, schedule.shardCount, schedule.rate));
         testbed.injector.start(testbed.all);
         testbed.cluster.waitUntilReady(testbed.cluster.getNodes(), START_TIMEOUT);
-        testbed.clients.prepareAppends();
+        testbed.clients.prepareAppends(
+                IntStream.range(0, schedule.shardCount).boxed().toList());
         testbed.runChange("start of the load", _ -> {});
         FutureTask<Boolean> load = startLoad();
         try (ReadProbe _ = new ReadProbe(
