@@ -76,7 +76,15 @@ final class AgreementQuery<T> {
         result.completeExceptionally(new UnavailableException("shard " + shard.getShard()
                 + " is unavailable: fewer than " + getRequiredCount()
                 + " nodes confirmed " + question.subject() + " within " + shard.getTimeoutMillis()
-                + " ms" + (lastProblem == null ? "" : " (" + lastProblem.getMessage() + ")")));
+                + " ms" + describeCause()));
+    }
+
+    private String describeCause() {
+        if (answers.size() > 2 * shard.getFaultLimit()) {
+            return " (" + answers.size() + " nodes gave different answers; another process, such as one on a cloned"
+                    + " machine, may be changing it)";
+        }
+        return lastProblem == null ? "" : " (" + lastProblem.getMessage() + ")";
     }
 
     private void widenPeriodically(int count) {

@@ -216,6 +216,7 @@ public final class AuditLogClient implements AutoCloseable {
 
     /** Connects only to {@code shardNumbers}. */
     public CompletableFuture<Void> prepareAppends(List<Integer> shardNumbers) throws IOException {
+        shardNumbers.forEach(shard -> FormatException.checkRange("shard", shard, 0, shards.size() - 1));
         ProducerStream stream = getAutomaticStream();
         return CompletableFuture.allOf(shardNumbers.stream()
                 .map(shard -> stream.getAutomaticPipeline(shard).prepare())
