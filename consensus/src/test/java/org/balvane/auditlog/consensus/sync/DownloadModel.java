@@ -75,11 +75,15 @@ final class DownloadModel implements RequestScheduler.Network {
 
     @Override
     public boolean isInboundPathIdle() {
-        return !isEventLoopSlow && isDownlinkIdle();
+        return !isEventLoopSlow && isLinkIdle();
     }
 
     @Override
-    public boolean isDownlinkIdle() {
+    public boolean isOnlyEventLoopSlow() {
+        return isEventLoopSlow && isLinkIdle();
+    }
+
+    private boolean isLinkIdle() {
         return linkIdleMillis - nowMillis < 10;
     }
 
