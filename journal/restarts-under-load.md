@@ -74,4 +74,22 @@ With these changes the 72 seeds of the overload on extremely slow processors had
 | A machine at a quarter of the speed, of 45 | The slowest append takes 1.6, 3.0 and 2.2 s |
 | The same, of 16 | 4.0, 5.5 and 3.6 s |
 | A machine at a tenth of the speed, of 45 | No checkpoint in 8 s, as before these changes. The simulated event loop drops nothing from its queue |
-| Five links of 40 Mbit/s, after 14 liars stop voting | No new entry for 8.3, over 11.9 and 8.2 s; before these changes 8.9, 5.6 and over 11.9 s. **That misses P8,** and was not traced |
+| Five links of 40 Mbit/s, after 14 liars stop voting | No new entry for 8.3, over 11.9 and 8.2 s; before these changes 8.9, 5.6 and over 11.9 s. **That misses P8** |
+
+A trace of that last case found **a cost of the open window.** A node on 40 Mbit/s had opened it to 19 MB although its downlink had a queue. It took a snapshot, and then received the skipped blocks for 9 s, ahead of those that the quorum needed.
+Opening the window only on an idle downlink gave pauses of 3.1, 9.8, 3.3, 2.5, over 11.9 and 2.4 s on six seeds. It is committed and reverted ("Do not open the request window while the downlink has a queue"),
+because `leaderWhoseLinkAloneLimitsAFastShardIsReplaced` then fails, which was not traced. Start there, and then let a snapshot cancel the replies that are under way.
+
+## On 540 nodes
+
+Read from the logs and the two-second samples of that run; nothing was repeated.
+
+| Event | Cause |
+|---|---|
+| Eleven generators found no 15 equal states of their producer in 30 s | A member's four generators ran on cloned machines with one credential, and so had one producer. Each failed in a shard to which another of them appended, so the state kept changing. Nine had refusals from that shard's nodes, so they were connected. The error now says that the answers differed |
+| In the rolling restart, one append took 4.1 s | Its member's own machine lost 3.7 to 4 of 6 cores for those seconds. None of its nodes was restarting |
+| 1,877 refusals of one member | Its own machine lost 3.5 to 3.8 cores. None of its nodes was restarting |
+| 2,213 refusals, 871 of them of that member | For 4 s a shard cut a third to two thirds of its usual blocks, while its leader's machine lost 2.9 to 3.6 cores, until a verdict replaced it. That member's refused entries had waited at most 1.1 s |
+
+The admission limit takes such a slowdown for an overload. A longer tolerance would avoid those refusals, and lengthen the answers at the onset of a real overload, which already miss their 3 s.
+A dial's timeout for TCP is a fixed second, so a path with a longer round trip never connects.
