@@ -137,6 +137,10 @@ public final class CheckerMain {
                     String profile,
             @Mixin WaitOption wait)
             throws IOException, InterruptedException {
+        if (wait.maxWaitMillis > 0 && options.frontEndCount > 0) {
+            throw new IllegalArgumentException(
+                    "--max-wait-ms needs --front-ends 0, because the workload kills its gateway and commands at random");
+        }
         Path directory = options.directory.toAbsolutePath();
         options.prepareRun(directory.resolve("cluster"), LocalRun.getHosts(memberCount));
         return LocalRun.runInNetwork(
