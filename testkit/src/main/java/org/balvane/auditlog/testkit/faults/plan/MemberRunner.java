@@ -29,6 +29,7 @@ public final class MemberRunner {
     private static final long WAIT_TIMEOUT_MILLIS = 120_000;
     private static final Duration IDLE_TIME = Duration.ofSeconds(3);
     private static final int DISK_IMAGE_MIB = 4096;
+    private static final int PASSING_SCORE = 90;
 
     private final MemberHost host;
     private final RunDirectory.Settings settings;
@@ -215,8 +216,9 @@ public final class MemberRunner {
                 }
                 planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
             }
-            case AWAIT_READY -> {
-                awaitFounders();
+            case AWAIT_READY, AWAIT_SCORES -> {
+                awaitFounders(metrics ->
+                        isReady(metrics) && (step.action() == Step.Action.AWAIT_READY || hasPassingScores(metrics)));
                 planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
             }
             case END -> {
@@ -348,10 +350,10 @@ public final class MemberRunner {
         faults.recordDefect("no receipt and read within " + WAIT_TIMEOUT_MILLIS + " ms");
     }
 
-    private void awaitFounders() throws IOException, InterruptedException {
+    private void awaitFounders(Predicate<Map<String, Double>> condition) throws IOException, InterruptedException {
         long deadlineMillis = System.currentTimeMillis() + WAIT_TIMEOUT_MILLIS;
         for (NodeId node : cluster.selectNodes(other -> !epochs.getNewcomers().contains(other.member()))) {
-            while (!isReady(fetchMetrics(node))) {
+            while (!condition.test(fetchMetrics(node))) {
                 if (System.currentTimeMillis() > deadlineMillis) {
                     faults.recordDefect(node + " is not ready after " + WAIT_TIMEOUT_MILLIS + " ms");
                     return;
@@ -427,6 +429,12 @@ public final class MemberRunner {
 
     private static boolean isReady(Map<String, Double> metrics) {
         return metrics.getOrDefault("auditlog_ready", 0.0) == 1;
+    }
+
+    private static boolean hasPassingScores(Map<String, Double> metrics) {
+        return metrics.entrySet().stream()
+                .noneMatch(metric ->
+                        metric.getKey().startsWith("auditlog_member_score{") && metric.getValue() < PASSING_SCORE);
     }
 
     private static boolean hasBannedMember(Map<String, Double> metrics) {

@@ -72,6 +72,8 @@ public record Step(double seconds, Action action, String members, String argumen
         AWAIT_ANSWERS,
         /** Delays the member's later steps until every founder's nodes are ready, as an operator waits between upgrades. */
         AWAIT_READY,
+        /** Like {@link #AWAIT_READY}, and until each of those nodes also gives every member a score that passes the gate. */
+        AWAIT_SCORES,
         /** Ends the load, once every configuration is active. The last step of a plan, after every fault is undone. */
         END
     }
