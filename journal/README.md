@@ -128,6 +128,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Groundwork for members who join and leave](changing-voters.md)
 - [Members who join and leave: one pending configuration](pending-configurations.md)
 - [Checking the promises while the members change](changes-under-load.md)
+- [What appends wait for during an upgrade or a change of the members](waits-during-changes.md)
 - [Disaster recovery by ordinary consensus](disaster-recovery.md)
 - [What a disaster recovery loses: readers, withheld blocks and coded ranges](losses-after-a-recovery.md)
 - [A recovery report that hides a lost range](hidden-losses.md)
