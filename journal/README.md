@@ -163,6 +163,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [What a client may call complete, available or saved once](client-verdicts.md)
 - [A lookup scans every shard, and its verdict lists each omission](lookup-verdicts.md)
 - [A search is a lookup with criteria, and the gateway indexes agents by itself](searching-events.md)
+- [Queries from the release archive, and the gateway's memory](queries-from-the-release.md)
 - [Export and audits continue from a small file](incremental-export-and-audit.md)
 - [Answers that were empty, merged or slow without saying so](silent-answers.md)
 - [Offline verification at 500 MB/s per core](offline-verification.md)
