@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.archive;
 
+import org.balvane.auditlog.format.history.HistoryPolicy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -15,11 +16,12 @@ import org.balvane.auditlog.format.Entry;
 
 /**
  * Grows the empty log of a running cluster to each given size, and times complete lookups of keys with 100 entries that are spread over
- * the added part. Arguments: a client.toml, and the sizes in ascending order.
+ * the added part. Arguments: a client.toml, and the sizes in ascending order. Under a full-copy period it first waits until the entries are
+ * coded. The system property {@code lookupCount} sets the number of timed lookups.
  */
 public final class LookupBenchmark {
     private static final int MATCH_COUNT = 100;
-    private static final int LOOKUP_COUNT = 300;
+    private static final int LOOKUP_COUNT = Integer.getInteger("lookupCount", 300);
     private static final int WARM_UP_COUNT = 20;
 
     private LookupBenchmark() {}
@@ -35,6 +37,10 @@ public final class LookupBenchmark {
                 size += entryCount;
                 while (findMatches(client, stage, 0).shards().stream()
                         .anyMatch(shard -> shard.size() - shard.indexedCount() >= 1024)) {
+                    Thread.sleep(1000);
+                }
+                while (HistoryPolicy.find(client.getConfigurations().getNewest()) != null
+                        && client.fetchStatus(0).get().codedSize() < size) {
                     Thread.sleep(1000);
                 }
                 timeLookups(client, stage, keyCount, size);
