@@ -1,18 +1,24 @@
 package org.balvane.auditlog.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.format.history.HistoryPolicy;
@@ -44,6 +50,44 @@ class CertifiedRangesTest {
         assertThat(ranges.holders()).isEqualTo(MemberSet.ofAll(holderCount));
         assertThat(findViolation(certificates.signCustody(custody, holderCount)))
                 .contains("expected range 1");
+    }
+
+    @Test
+    void aCertificateWithOneFalseSignatureEntersNoBlock() {
+        Custody custody = createDueCustody(4, POLICY);
+        Custody otherRoot = new Custody(
+                custody.range(), custody.epoch(), custody.code(), custody.contentLength(), Hash.compute(Bytes.EMPTY));
+        MemberSignatures genuine = certificates.signCustody(custody, 4).signatures();
+
+        for (Signature forged : List.of(
+                genuine.signatures().getFirst(),
+                certificates.signCustody(otherRoot, 4).signatures().signatures().getLast(),
+                certificates
+                        .signExpiry(custody.range(), 4)
+                        .signatures()
+                        .signatures()
+                        .getLast(),
+                cluster.signingKeys
+                        .getLast()
+                        .sign(custody.getSignedMessage(
+                                new Origin(chain.getOrigin().genesisHash(), 1))),
+                cluster.adminKeys.getLast().sign(custody.getSignedMessage(chain.getOrigin())))) {
+            List<Signature> signatures = new ArrayList<>(genuine.signatures());
+            signatures.set(3, forged);
+            CustodyCertificate certificate =
+                    new CustodyCertificate(custody, new MemberSignatures(genuine.signers(), signatures));
+
+            assertThat(chain.getState().isAuthentic(certificate)).isFalse();
+            assertThatThrownBy(() -> new Transition(
+                                    chain.getState(),
+                                    chain.getState().getHeader().leadership(),
+                                    Validation.FULL)
+                            .addRecord(certificate))
+                    .isInstanceOf(VerificationException.class)
+                    .hasMessageContaining("signature");
+        }
+        chain.appendRecords(List.of(new CustodyCertificate(custody, genuine)));
+        assertThat(chain.getState().getRanges().coded().getCount()).isEqualTo(1);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.archive;
 
-import org.balvane.auditlog.format.history.HistoryPolicy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.history.HistoryPolicy;
 
 /**
  * Grows the empty log of a running cluster to each given size, and times complete lookups of keys with 100 entries that are spread over
