@@ -114,6 +114,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Deleting from an archive without hiding or losing anything](archive-deletion.md)
 - [Coded history](coded-history.md)
 - [Attempts to break coded history](coded-history-attempts.md)
+- [The cost of coding beside the peak, lookups in coded ranges, and faults of the S3 store](cost-of-coding.md)
 - [A lookup reads what it returns](lookup-index.md)
 - [Retention is a policy, and fragments follow the voters](retention-and-holders.md)
 - [Any cluster size on coded history, without recoding](fragment-sets.md)
