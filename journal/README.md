@@ -176,7 +176,7 @@ Each entry describes the code as it was when the entry was written. The design d
 - [Simulating saturation](saturation-sweep.md)
 - [The fault runner](fault-runner.md)
 - [The load generator](load-generator.md)
-- [The independent promise check](promise-check.md)
+- [The independent promise check](promise-check.md), and [that of release 0.5.0](release-promise-check.md)
 - [An hour under faults, and twelve shards on one machine](soak.md)
 - [Rerunning the testers' scripts after interface changes](rerunning-the-testers-scripts.md)
 
