@@ -7,7 +7,7 @@ although this release changes defaults, output formats and internal classes. A s
 
 ## Decision
 
-Each script ran as written, and was ported only where the changelog or a renamed internal explained the result. A port keeps the trigger, the limits and the check. A second model compared every port with its original, and found it as strict.
+A script was ported only where the changelog or a renamed internal made it fail or miss its trigger, and in one case for its own fault. A port keeps the trigger, the limits and the check. A second model compared every port with its original, and found it as strict.
 The runs used four cores per script, on a machine whose load average was mostly 150 to 430.
 
 | Commit | Pass as written | Pass as ports | Obsolete | Fail |
