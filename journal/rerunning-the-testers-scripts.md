@@ -8,12 +8,13 @@ although this release changes defaults, output formats and internal classes. A s
 ## Decision
 
 A script was ported only where the changelog or a renamed internal made it fail or miss its trigger, and in one case for its own fault. A port keeps the trigger, the limits and the check. A second model compared every port with its original, and found it as strict.
-The runs used four cores per script, on a machine whose load average was mostly 150 to 430.
+The full runs used four cores per script, on an overloaded machine with a load average of up to 430.
 
 | Commit | Pass as written | Pass as ports | Obsolete | Fail |
 |---|---|---|---|---|
 | adca2e15 | 140 | 33 | 2 | 0 |
 | 9c554f9d | 140 | 33 | 2 | 0 |
+| cc30e5fb, only the 24 of wrong answers and 10 near later changes | 31 | 3 | | 0 |
 
 The two obsolete scripts test the [removed syslog-ng recipe](syslog-ng-recipe-is-removed.md). No script showed a regression. Of the ports, 27 also ran without their trigger, and passed.
 
