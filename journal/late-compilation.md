@@ -55,6 +55,18 @@ Only the last three remove the burst, which confirms the cause. The shorter two 
 
 A longer warm-up would have hidden the burst too, but every start of a shard would still have it. Thresholds that differ by member would spread every such burst; they were not measured.
 
+## Result
+
+`benchmarks/compare` with its default stages, three runs each. The first row is from another machine of the same type, and other commits lie between, so only the table above shows the option's own gain.
+
+| Commit | Entries a second | p50, ms | p99, ms | Cores per node |
+|---|---|---|---|---|
+| 8bffa350, before | 12,500 | 160, 174, 166 | 382, 397, 441 | 0.42, 0.43, 0.43 |
+| bcae7d15, which adds the option | 12,500 | 156, 157, 154 | 191, 203, 188 | 0.38, 0.38, 0.36 |
+| The same | 1,000 | 144, 150, 143 | 189, 204, 187 | 0.17, 0.15, 0.15 |
+
+The later runs measured 20 s instead of 15, and their machine's memory had been written once beforehand. [docs/performance.md](../docs/performance.md#one-machine) has three more.
+
 ## Left
 
 1. Methods that run less often reach the same count later, on all nodes at once. No run here lasted over 95 s.
