@@ -17,3 +17,4 @@ The cost is a read of the log that grows with the downtime, if the spool is not 
 
 **The same kind, found by reading the fix.** A primary that was suspended reads the old request from its socket when it resumes, and takes it *now*. So in a pair an import also skips nothing since the process started.
 That costs a running gateway nothing, because it follows the log anyway.
+The time of that start is stored, and renewed only by a start with an empty queue, since the gateway may be killed between resuming and importing.

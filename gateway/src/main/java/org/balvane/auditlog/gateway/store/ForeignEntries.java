@@ -50,9 +50,13 @@ final class ForeignEntries {
     private final int shard;
     private final RetryScope scope;
     private final Bytes endKey;
+    /**
+     * The Unix time of the last start with an empty queue. A request can wait in a socket for as long as the process is suspended, so a
+     * failover peer skips no part of the log since then.
+     */
+    private final Bytes followStartKey;
+
     private volatile boolean hasEntries;
-    /** A request can wait in a socket for as long as this process is suspended, so no part of the log since then is skipped. */
-    private volatile long followStartMillis = System.currentTimeMillis();
 
     ForeignEntries(StoreContext context, ProducerStream stream, ShardQueue queue, RetryScope scope) {
         this.context = context;
@@ -62,7 +66,11 @@ final class ForeignEntries {
         this.scope = scope;
         shard = queue.getShard();
         endKey = Progress.encodeKey("imported-end", queue.getSpool(), shard);
+        followStartKey = Progress.encodeKey("follow-start", queue.getSpool(), shard);
         hasEntries = readImportedEnd() > 0;
+        if (queue.isSavedAt(queue.getDurableEnd()) || database.findNumber(followStartKey) == 0) {
+            database.write(batch -> batch.putNumber(followStartKey, System.currentTimeMillis()));
+        }
     }
 
     /** Returns the receipt of the entry of which {@code spooled} is a retry, or null. */
@@ -152,7 +160,6 @@ final class ForeignEntries {
     private long findFirstIndex() throws IOException, VerificationException, InterruptedException {
         long windowIndex = findWindowIndex();
         if (discardIndexesOfLostLog()) {
-            followStartMillis = System.currentTimeMillis();
             windowIndex = findWindowIndex();
         }
         return Math.max(windowIndex, Math.max(readImportedEnd(), queue.readAppendedEnd()));
@@ -161,7 +168,7 @@ final class ForeignEntries {
     private long findWindowIndex() throws IOException, VerificationException, InterruptedException {
         long arrivalMillis = queue.readBacklogStartMillis();
         if (scope == RetryScope.FAILOVER_PEER) {
-            arrivalMillis = Math.min(arrivalMillis, followStartMillis);
+            arrivalMillis = Math.min(arrivalMillis, database.findNumber(followStartKey));
         }
         return context.client().findFirstIndexSince(shard, arrivalMillis - RETRY_WINDOW.toMillis());
     }
@@ -174,6 +181,7 @@ final class ForeignEntries {
         if (isLost) {
             database.write(batch -> {
                 batch.putNumber(endKey, 0);
+                batch.putNumber(followStartKey, System.currentTimeMillis());
                 queue.discardAppendedEnd(batch);
                 batch.putNumber(epochKey, chain.getEpoch());
             });

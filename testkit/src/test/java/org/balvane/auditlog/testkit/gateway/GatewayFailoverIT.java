@@ -171,6 +171,31 @@ final class GatewayFailoverIT {
         }
     }
 
+    @Test
+    void primaryThatIsKilledAfterItResumesSkipsWhatTheStandbyHasSaved() throws Exception {
+        ExternalPrograms.requireProgram("cc", "gcc");
+        Shim shim = new Shim(root.resolve("shim"), 1);
+        try (GatewayProcess primary = createGateway(0, "primary").start(shim.getCommandPrefix(0));
+                GatewayProcess standby = createGateway(1, "standby").start()) {
+            waitUntil("the primary saves", () -> postRecords(primary, 1).statusCode() == 200);
+            primary.sendSignal("STOP");
+            waitUntil("the standby saves", () -> postRecords(standby, 2).statusCode() == 200);
+            standby.kill();
+            cluster.kill(cluster.getNodes());
+            shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
+            primary.sendSignal("CONT");
+            // If the primary had read the standby's entry already, only record 3 waits.
+            assertThat(postRecords(primary, 2, 3).body()).contains("stay spooled");
+            primary.kill();
+            cluster.start(cluster.getNodes());
+
+            primary.start(shim.getCommandPrefix(0));
+            waitUntil("the primary saves", () -> postRecords(primary, 4).statusCode() == 200);
+            assertThat(primary.readOwnEntries(KEY))
+                    .containsExactly("{\"id\":1}", "{\"id\":2}", "{\"id\":3}", "{\"id\":4}");
+        }
+    }
+
     private void expectRestartedPrimaryToSkipSavedEntries(List<String> restartCommandPrefix) throws Exception {
         try (GatewayProcess primary = createGateway(0, "primary").start();
                 GatewayProcess standby = createGateway(1, "standby").start()) {
