@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.json.Toml;
@@ -163,6 +164,7 @@ final class GatewayFailoverIT {
             primary.sendSignal("STOP");
             long index = saveEntry(new AtomicReference<>(standby), "retried");
             standby.kill();
+            waitUntilLogTimePassesAllEntries();
             shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
             primary.sendSignal("CONT");
 
@@ -181,6 +183,7 @@ final class GatewayFailoverIT {
             primary.sendSignal("STOP");
             waitUntil("the standby saves", () -> postRecords(standby, 2).statusCode() == 200);
             standby.kill();
+            waitUntilLogTimePassesAllEntries();
             cluster.kill(cluster.getNodes());
             shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
             primary.sendSignal("CONT");
@@ -207,6 +210,7 @@ final class GatewayFailoverIT {
             cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
             waitUntil(
                     "the standby saves", () -> postRecords(standby, 1, 2, 4, 6).statusCode() == 200);
+            waitUntilLogTimePassesAllEntries();
 
             primary.start(restartCommandPrefix);
             waitUntil("the primary saves", () -> postRecords(primary, 6, 7).statusCode() == 200);
@@ -285,6 +289,17 @@ final class GatewayFailoverIT {
                             == 2);
             cluster.kill(cluster.getNodes());
             assertThat(postRecords(gateway, 1).body()).contains("this member's other gateways");
+        }
+    }
+
+    /** A search by time includes the last scoring windows whatever the time, which would hide an import that starts too late. */
+    private void waitUntilLogTimePassesAllEntries() throws Exception {
+        try (AuditLogClient client =
+                AuditLogClient.open(cluster.getDirectory().getMember(2).getClientFile())) {
+            long entryCount = client.fetchCheckpoint(0).checkpoint().treeSize();
+            long futureMillis = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+            waitUntil(
+                    "the log time passes all entries", () -> client.findFirstIndexSince(0, futureMillis) >= entryCount);
         }
     }
 
