@@ -18,3 +18,5 @@ The cost is a read of the log that grows with the downtime, if the spool is not 
 **The same kind, found by reading the fix.** A primary that was suspended reads the old request from its socket when it resumes, and takes it *now*. So in a pair an import also skips nothing since the process started.
 That costs a running gateway nothing, because it follows the log anyway.
 The time of that start is stored, and renewed only by a start with an empty queue, since the gateway may be killed between resuming and importing.
+
+**The first tests passed without any fix.** A search by time always includes the last scoring windows, and the tests were faster than that. They now wait for the log time to pass, and all three fail with the old rule.
