@@ -64,7 +64,7 @@ Both came from reading `ForeignEntries`, whose window of 10 minutes was counted 
 | A pair's primary is killed with a spooled request, the standby saves the retry, and the primary returns 11 minutes later | Saved twice, with no gap entry, in 2 of 2 runs of `adca2e15` | Once, with a return after 20 s | Once, on `a9bdcb5d` |
 | The primary is suspended instead, and the request waits in its socket | Saved twice in 2 of 2 runs of `a9bdcb5d` | Once, with 20 s | Once, on `9c554f9d` |
 
-One lead remains, by reading only: a primary that wakes after over 10 minutes, spools such a request, and is killed before it has read the log. Both of its times are then recent, so it may repeat the request.
+One lead remains, by reading only: a primary that wakes after over 10 minutes, spools such a request, and is killed before it has read the log. Both of its times are then recent, so it may repeat the request. It was then [reproduced and fixed](late-primary-repeats-retried-request.md).
 
 ## Not exercised
 
