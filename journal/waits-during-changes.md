@@ -8,7 +8,7 @@ The goals are no wait over 1 s during a rolling upgrade, and none over 3 s while
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The workload kills its own gateway and `append` commands at random, and their waits counted | In a run with them, whole batches of 100 lines waited 10 to 20 s, while the library's appends took at most 1.3 s | `--max-wait-ms` needs `--front-ends 0`. I had blamed only the plan's pace |
+| The workload kills its own gateway and `append` commands at random, and their waits counted | In a run with them, whole batches of 100 lines waited 10 to 20 s, while most other appends took under 1.3 s | `--max-wait-ms` needs `--front-ends 0`. I had blamed only the plan's pace |
 | Two members of four had failing scores, but the gate excludes only `f` | The exclusion moved to the leader for two blocks, which forced a handover. The next candidate had restarted 3 s before, and was passed over after 0.83 s. All members' appends waited up to 1,254 ms | The manual says to wait for a score of 90, and the plan has `await-scores` |
 | Starved processors | One member's appends stalled in both shards at once, in one case just after a gap in its load generator's own sends | None |
 | Every node rebuilt its whole coded log at the end | About 1.5 s a range even with five members, and a node asks each peer for a full copy first | `--checked-logs`, and ranges of 15 s for 45 members |
@@ -26,7 +26,11 @@ Each ran once, with two shards and the `wan` profile, on one 32-core machine. In
 | The same on 30 cores, without front ends | Busy | 400 | Longest wait 1,569 ms, after the start, and 1,237 ms from the first stop on. No append failed |
 | The same | Busy at first | 400 | 1,458 ms for one member in both shards, and the handover above. No append failed |
 | `growth`, coded | Load average 220 | 200 | Waits of 15 s, 276 failed appends and P8 violated; the other promises held |
-| `forty-five-members-change` | Load average 570 | 50 | Stopped after 4 minutes without a receipt |
+| `forty-five-members-change` | Load average 570 | 50 | Stopped after 4 minutes, in which most appends had failed |
+| `rolling-upgrade` with `await-scores` | 8 cores of its own | 400 | Every promise held; longest wait 646 ms |
+| `growth`, 4 to 16 to 7, coded | 22 cores of its own | 200 | Every promise held; longest wait 1,180 ms. Three members' logs were checked |
+
+So the upgrade met its goal only with the wait for scores, which took up to 45 s a member. Back to back it missed, and that pace was not run on an idle machine.
 
 ## The procedures from the release archive
 
