@@ -29,8 +29,10 @@ Each ran once, with two shards and the `wan` profile, on one 32-core machine. In
 | `forty-five-members-change` | Load average 570 | 50 | Stopped after 4 minutes, in which most appends had failed |
 | `rolling-upgrade` with `await-scores` | 8 cores of its own | 400 | Every promise held; longest wait 646 ms |
 | `growth`, 4 to 16 to 7, coded | 22 cores of its own | 200 | Every promise held; longest wait 1,180 ms. Three members' logs were checked |
+| `forty-five-members-change`, 94 nodes, coded | 22 cores of its own, which it saturated | 30 | P8 violated: pauses of up to 22 s while the nodes started, and waits of up to 9.1 s after that. From the first change of the members on, the longest wait was 3,310 ms. The other promises held. Two members' logs were checked |
 
 So the upgrade met its goal only with the wait for scores, which took up to 45 s a member. Back to back it missed, and that pace was not run on an idle machine.
+`forty-five-members-change-with-faults` has still never run; both plans of 45 members need several machines.
 
 ## The procedures from the release archive
 
