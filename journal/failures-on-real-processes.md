@@ -92,3 +92,22 @@ One of its misses is new: with five members, the busiest follower takes the narr
 4. A node that was cut off starts to catch up with a window of 64 KiB, and moved its root only after 2.3 s. `PauseMeter` covers only a paused process.
 5. Suspect a leader whose connection has closed once it has also been silent for two ticks, without waiting for the dial.
 6. The narrow leader of five members, above.
+
+## Every run of the results above
+
+The manual now has a later series. These were its cells.
+
+| Event | Measure | 71dec37a | Now | Goal |
+|---|---|---|---|---|
+| No fault | Slowest append | 502, 422, 360 | 213, 224, 228 | |
+| A handover | Slowest | 692, 600, 535 | **366, 408, 369** | 250 |
+| The leader is killed | Slowest | 796, 698, 531 | **461, 491, 493** | 400 |
+| The leader pauses | Slowest | 1,238, 1,088, 1,070 | **1,002, 952, 943** | 700 |
+| The busiest home node is killed | Slowest, of all | 457, 377, 447 | 269, 208, 217 | 600 |
+| A split leaves 31 | Slowest | 1,657, 1,416, 1,321 | 1,315, 1,172, 1,385 | 2,000 |
+| | Slowest, of all | 2,523, 3,197, 2,744 | **2,121, 2,196, 2,163** | 2,000 |
+| It heals | p99, of all | 1,108, 982, 842 | 824, 580, 648 | |
+| 14 members go down | p99 | 397, 447, 339 | 271, **858**, 311 | 500 |
+| They return | p99, of all | 559, 610, 439 | **439**, 288, 275 | 350 |
+| 14 start to serve false data | p99 | 2,134, 405, 1,636 | 335, 339, **494** | 400 |
+| A cold start under load | p99 | 3,400, 2,311, 1,689 | **1,315, 1,444, 1,279** | 350 |

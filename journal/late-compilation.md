@@ -67,6 +67,9 @@ A longer warm-up would have hidden the burst too, but every start of a shard wou
 
 The later runs measured 20 s instead of 15, and their machine's memory had been written once beforehand. [docs/performance.md](../docs/performance.md#one-machine) has three more.
 
+Under `benchmarks/failover`, a cold start's p99 was 1,591, 1,770 and 1,524 ms afterwards, against 1,315, 1,444 and 1,279 in an earlier series. The option may cost that, by compiling more at the start.
+The two series ran on different machines and commits, so they do not show it.
+
 ## Left
 
 1. Methods that run less often reach the same count later, on all nodes at once. No run here lasted over 95 s.
