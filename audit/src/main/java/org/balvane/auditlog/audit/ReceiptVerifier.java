@@ -206,7 +206,7 @@ public final class ReceiptVerifier implements AutoCloseable {
 
     private Optional<Exception> findError(CertifiedCheckpoint certified) {
         try {
-            certified.verify(chain, certified.checkpoint().origin().shard());
+            certified.verifySignatures(chain, certified.checkpoint().origin().shard());
             return Optional.empty();
         } catch (VerificationException e) {
             return Optional.of(e);

@@ -336,7 +336,7 @@ final class ShardAudit implements Closeable {
         if (firstConflict != null) {
             findings.add(describeConflict(firstConflict, chain));
         } else if (longestExtension != null && !hasInvalidSegmentAt(tail.height() + 1, Long.MAX_VALUE)) {
-            longestExtension.readCertified().verify(chain, shard);
+            longestExtension.readCertified().verifySignatures(chain, shard);
             findings.add(new Finding(
                     Finding.Kind.CUT_TAIL,
                     shard,
@@ -483,7 +483,7 @@ final class ShardAudit implements Closeable {
 
     private List<String> verifySigners(CertifiedCheckpoint certified, ConfigurationChain chain)
             throws VerificationException {
-        certified.verify(chain, shard);
+        certified.verifySignatures(chain, shard);
         List<Member> members =
                 chain.getConfiguration(certified.checkpoint().epoch()).members();
         return Arrays.stream(certified.signatures().signers().toArray())

@@ -11,8 +11,18 @@ public record CertifiedCheckpoint(Checkpoint checkpoint, MemberSignatures signat
         committee.verifyQuorum(checkpoint.getSignedMessage(), signatures);
     }
 
-    /** Verifies this as a checkpoint of {@code shard}, with the keys of the epoch that it names. */
+    /**
+     * Verifies that this tree is a prefix of the log of {@code shard}.
+     *
+     * @throws BeyondRecoveryPointException if the signatures are valid, but a later disaster recovery may have lost some of its entries
+     */
     public void verify(ConfigurationChain chain, int shard) throws VerificationException {
+        verifySignatures(chain, shard);
+        chain.verifyRetained(checkpoint);
+    }
+
+    /** Verifies only that a quorum of its epoch signed this for {@code shard}, as evidence or a proof of a loss needs. */
+    public void verifySignatures(ConfigurationChain chain, int shard) throws VerificationException {
         verify(chain.findCommittee(chain.getOrigin(shard), checkpoint.epoch()));
     }
 

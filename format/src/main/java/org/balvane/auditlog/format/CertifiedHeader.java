@@ -14,6 +14,16 @@ public record CertifiedHeader(BlockHeader header, MemberSignatures signatures) i
         toCertifiedCheckpoint().verify(committee);
     }
 
+    /**
+     * Verifies that this block is in the chain of {@code shard}.
+     *
+     * @throws BeyondRecoveryPointException if the signatures are valid, but a later disaster recovery may have lost the block
+     */
+    public void verify(ConfigurationChain chain, int shard) throws VerificationException {
+        toCertifiedCheckpoint().verifySignatures(chain, shard);
+        chain.verifyRetained(header);
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.write(header).write(signatures);

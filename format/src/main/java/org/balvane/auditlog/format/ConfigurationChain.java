@@ -12,6 +12,9 @@ public final class ConfigurationChain {
     /** Leaves room for the ledger state in a message or record, and fits a JSON string in base64. */
     private static final int MAX_DELTA_BYTES = 12 << 20;
 
+    /** Far more terms than lost disks can have seen, so that no certificate of theirs outranks a new one, and no leader repeats a term. */
+    private static final long RESTART_TERM_GAP = 1 << 20;
+
     private final Configuration genesis;
     private final Hash genesisHash;
     private final List<SignedConfiguration> successors;
@@ -141,19 +144,68 @@ public final class ConfigurationChain {
     }
 
     /** Throws if a later epoch restarted the shard from a point that lacks the leaf which {@code checkpoint} has at {@code index}. */
-    public void verifyRetained(Checkpoint checkpoint, long index) throws VerificationException {
+    public void verifyRetained(Checkpoint checkpoint, long index) throws BeyondRecoveryPointException {
         int shard = checkpoint.origin().shard();
         for (Configuration recovery : recoveries) {
             for (RecoveryPoint point : recovery.extension().recoveryPoints()) {
                 if (point.shard() == shard
                         && recovery.epoch() > checkpoint.epoch()
                         && !point.covers(checkpoint, index)) {
-                    throw new VerificationException("the receipt is proof of a loss: index " + index + " of shard "
+                    throw new BeyondRecoveryPointException("the receipt is proof of a loss: index " + index + " of shard "
                             + shard + " is beyond the recovery point of epoch " + recovery.epoch() + ", at height "
                             + point.block().height());
                 }
             }
         }
+    }
+
+    /** Throws unless {@link #isRetained(Checkpoint)}. */
+    public void verifyRetained(Checkpoint checkpoint) throws BeyondRecoveryPointException {
+        int shard = checkpoint.origin().shard();
+        if (!isRetained(checkpoint)) {
+            throw new BeyondRecoveryPointException("the checkpoint of size " + checkpoint.treeSize() + " of shard " + shard
+                    + ", from epoch " + checkpoint.epoch() + ", is beyond the point of a later disaster recovery, which keeps "
+                    + computeRetainedSize(shard, checkpoint.epoch(), checkpoint.treeSize()) + " entries");
+        }
+    }
+
+    /** Throws unless {@link #isRetained(int, BlockId)}. */
+    public void verifyRetained(BlockHeader header) throws BeyondRecoveryPointException {
+        int shard = header.origin().shard();
+        if (!isRetained(shard, header.computeId())) {
+            throw new BeyondRecoveryPointException("the block at height " + header.height() + " of shard " + shard
+                    + ", from epoch " + header.epoch() + ", is beyond the point of a later disaster recovery, at height "
+                    + computeRetainedHeight(shard, header.epoch()));
+        }
+    }
+
+    /**
+     * Returns whether every later restart of {@code shard} certainly has the committed {@code block} in its chain: the block precedes the recovery
+     * point, or the restart has produced it. Any other block is in the log only if a retained block descends from it.
+     */
+    public boolean isRetained(int shard, BlockId block) {
+        for (Configuration recovery : recoveries) {
+            RecoveryPoint point = recovery.extension().findRecoveryPoint(shard);
+            if (point != null
+                    && recovery.epoch() > block.epoch()
+                    && block.isAfter(point.block())
+                    && block.term() < computeRestartTerm(shard, recovery.epoch())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the first term of the last restart of {@code shard} up to {@code epoch}, or 0. It is above every term of the earlier branches. */
+    public long computeRestartTerm(int shard, int epoch) {
+        long term = 0;
+        for (Configuration recovery : recoveries) {
+            RecoveryPoint point = recovery.extension().findRecoveryPoint(shard);
+            if (point != null && recovery.epoch() <= epoch) {
+                term = Math.max(term, point.block().term()) + RESTART_TERM_GAP;
+            }
+        }
+        return term;
     }
 
     /** Returns how many of the first {@code treeSize} leaves under a checkpoint of {@code epoch} every later restart of {@code shard} certainly keeps. */

@@ -248,9 +248,10 @@ record StateContents(
                             "the readiness of member " + readiness.member() + " has an invalid signature");
                 }
             }
+            // Logs hold anchors that a later disaster recovery has lost.
             case Anchor anchor ->
                 anchor.certified()
-                        .verify(
+                        .verifySignatures(
                                 configurations,
                                 anchor.certified().checkpoint().origin().shard());
             case LedgerUpgrade upgrade -> upgrade.verify(committee);

@@ -72,7 +72,7 @@ public final class ArchivedShard implements PageSource, Closeable {
                     .getSuccessors());
         }
         chain = known;
-        head.toCertifiedCheckpoint().verify(chain, shard);
+        head.verify(chain, shard);
         verifier = new PageVerifier(chain, shard);
         expiries = listing.readExpiries(chain);
     }
@@ -254,7 +254,7 @@ public final class ArchivedShard implements PageSource, Closeable {
                 throw e;
             }
             if (!verifiedGapStarts.contains(checkpoint)) {
-                checkpoint.toCertifiedCheckpoint().verify(chain, shard);
+                checkpoint.verify(chain, shard);
             }
             T proof = prover.proveUnder(checkpoint);
             if (verifiedGapStarts.add(checkpoint)) {

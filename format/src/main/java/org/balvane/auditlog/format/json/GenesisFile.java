@@ -1,7 +1,7 @@
 package org.balvane.auditlog.format.json;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,10 +39,12 @@ public final class GenesisFile {
                     genesisFile + ": the origins or verifier_keys do not follow from the configuration");
         }
         Path successorsFile = genesisFile.resolveSibling(SUCCESSORS_FILE_NAME);
-        if (!Files.exists(successorsFile)) {
+        Successors successors;
+        try {
+            successors = Json.read(successorsFile, Successors.class);
+        } catch (NoSuchFileException _) {
             return chain;
         }
-        Successors successors = Json.read(successorsFile, Successors.class);
         Json.checkVersion(successors.version());
         try {
             return chain.extendAll(successors.configurations().toSuccessors());

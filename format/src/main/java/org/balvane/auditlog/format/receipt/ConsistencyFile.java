@@ -31,7 +31,8 @@ public record ConsistencyFile(int version, String oldCheckpoint, String newCheck
         CertifiedCheckpoint older = SignedNote.parse(oldCheckpoint, chain);
         CertifiedCheckpoint newer = SignedNote.parse(newCheckpoint, chain);
         int shard = older.checkpoint().origin().shard();
-        older.verify(chain, shard);
+        // The proof confirms an older checkpoint that is beyond a recovery point.
+        older.verifySignatures(chain, shard);
         newer.verify(chain, shard);
         if (newer.checkpoint().epoch() < older.checkpoint().epoch()) {
             throw new VerificationException("the new checkpoint has the keys of epoch "

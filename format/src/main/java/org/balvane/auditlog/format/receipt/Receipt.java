@@ -30,10 +30,10 @@ public record Receipt(long index, Leaf leaf, List<Hash> proof, CertifiedCheckpoi
         return certified.checkpoint().origin().shard();
     }
 
-    /** Verifies the inclusion proof and the checkpoint's signatures. */
+    /** Verifies the inclusion proof, the checkpoint's signatures, and that no disaster recovery has lost the entry. */
     public void verify(ConfigurationChain chain) throws VerificationException {
         verifyInclusion();
-        certified.verify(chain, getShard());
+        certified.verifySignatures(chain, getShard());
         chain.verifyRetained(certified.checkpoint(), index);
     }
 

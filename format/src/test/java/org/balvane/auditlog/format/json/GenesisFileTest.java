@@ -86,4 +86,12 @@ class GenesisFileTest {
             Files.write(file, original);
         }
     }
+
+    @Test
+    void unreadableSuccessorsAreNotTakenForAbsent() throws IOException {
+        Files.delete(successorsFile);
+        Files.createSymbolicLink(successorsFile, successorsFile);
+
+        assertThatThrownBy(() -> GenesisFile.read(genesisFile)).isInstanceOf(IOException.class);
+    }
 }
