@@ -151,7 +151,8 @@ public final class ConfigurationChain {
                 if (point.shard() == shard
                         && recovery.epoch() > checkpoint.epoch()
                         && !point.covers(checkpoint, index)) {
-                    throw new BeyondRecoveryPointException("the receipt is proof of a loss: index " + index + " of shard "
+                    throw new BeyondRecoveryPointException("the receipt is proof of a loss: index " + index
+                            + " of shard "
                             + shard + " is beyond the recovery point of epoch " + recovery.epoch() + ", at height "
                             + point.block().height());
                 }
@@ -163,9 +164,11 @@ public final class ConfigurationChain {
     public void verifyRetained(Checkpoint checkpoint) throws BeyondRecoveryPointException {
         int shard = checkpoint.origin().shard();
         if (!isRetained(checkpoint)) {
-            throw new BeyondRecoveryPointException("the checkpoint of size " + checkpoint.treeSize() + " of shard " + shard
-                    + ", from epoch " + checkpoint.epoch() + ", is beyond the point of a later disaster recovery, which keeps "
-                    + computeRetainedSize(shard, checkpoint.epoch(), checkpoint.treeSize()) + " entries");
+            throw new BeyondRecoveryPointException(
+                    "the checkpoint of size " + checkpoint.treeSize() + " of shard " + shard
+                            + ", from epoch " + checkpoint.epoch()
+                            + ", is beyond the point of a later disaster recovery, which keeps "
+                            + computeRetainedSize(shard, checkpoint.epoch(), checkpoint.treeSize()) + " entries");
         }
     }
 
@@ -174,7 +177,8 @@ public final class ConfigurationChain {
         int shard = header.origin().shard();
         if (!isRetained(shard, header.computeId())) {
             throw new BeyondRecoveryPointException("the block at height " + header.height() + " of shard " + shard
-                    + ", from epoch " + header.epoch() + ", is beyond the point of a later disaster recovery, at height "
+                    + ", from epoch " + header.epoch()
+                    + ", is beyond the point of a later disaster recovery, at height "
                     + computeRetainedHeight(shard, header.epoch()));
         }
     }

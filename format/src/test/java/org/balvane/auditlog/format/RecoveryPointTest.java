@@ -1,8 +1,10 @@
 package org.balvane.auditlog.format;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 final class RecoveryPointTest {
     private static final long POINT_TERM = 5;
     private static final long POINT_HEIGHT = 10;
@@ -41,7 +43,8 @@ final class RecoveryPointTest {
         CertifiedHeader ofFirst = certify(first.computeRestartTerm(0, 1) + 1, POINT_HEIGHT + 1, POINT_SIZE);
 
         ofFirst.verify(first, 0);
-        certify(second.computeRestartTerm(0, 2) + 1, POINT_HEIGHT + 1, POINT_SIZE).verify(second, 0);
+        certify(second.computeRestartTerm(0, 2) + 1, POINT_HEIGHT + 1, POINT_SIZE)
+                .verify(second, 0);
         assertThatThrownBy(() -> ofFirst.verify(second, 0)).isInstanceOf(BeyondRecoveryPointException.class);
     }
 
@@ -53,7 +56,12 @@ final class RecoveryPointTest {
                 List.of(point.header().summary().treeRoot()),
                 List.of());
         Configuration next = new Configuration(
-                        chain.getEpoch() + 1, chain.getNewestHash(), 2, chain.getNewest().members(), List.of(), List.of())
+                        chain.getEpoch() + 1,
+                        chain.getNewestHash(),
+                        2,
+                        chain.getNewest().members(),
+                        List.of(),
+                        List.of())
                 .withExtension(ConfigurationExtension.EMPTY.withRecoveryPoints(List.of(recoveryPoint)));
         return chain.extend(new SignedConfiguration(
                 next,
