@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param time when it happened, or null if it does not say
  * @param patients distinct, in the order in which the event names them
  * @param decodedText its base64 queries and details, decoded and a line each, in which a reader can search for further names
+ * @param context what was received beside {@code resource}
  */
 public record AuditEvent(
         List<Bytes> slices,
@@ -21,10 +22,11 @@ public record AuditEvent(
         @Nullable String id,
         @Nullable TimeSpan time,
         List<PatientId> patients,
-        String decodedText) {
+        String decodedText,
+        EventContext context) {
     /** Creates a part of a record that is no event. */
     public AuditEvent(List<Bytes> slices, Bytes resource, List<PatientId> patients) {
-        this(slices, resource, null, null, patients, "");
+        this(slices, resource, null, null, patients, "", EventContext.NONE);
     }
 
     /** Returns a record that holds no other event, and from which the extractor reads the same id, time and patients. */

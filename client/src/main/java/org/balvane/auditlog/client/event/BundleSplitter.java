@@ -58,18 +58,19 @@ final class BundleSplitter {
                         .computeIfAbsent(target, this::readPatients)
                         .toList()
                         .forEach(patients::addPatient);
-                targetSlices.addAll(List.of(COMMA, target.data()));
+                targetSlices.add(target.data());
             }
         }
+        EventContext context = new EventContext(server, targetSlices);
         if (targets.isEmpty() && !patients.hasUsedDefaultServer()) {
             return new AuditEvent(
-                    List.of(data), data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText());
+                    List.of(data), data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText(), context);
         }
         List<Bytes> slices = new ArrayList<>(List.of(createBundleStart(fullUrl), data, ENTRY_END));
-        slices.addAll(targetSlices);
+        targetSlices.forEach(target -> slices.addAll(List.of(COMMA, target)));
         slices.add(BUNDLE_END);
         return new AuditEvent(
-                slices, data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText());
+                slices, data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText(), context);
     }
 
     /** Returns whether an event that {@link #readEvent} has returned includes {@code entry}. */

@@ -110,7 +110,8 @@ public final class EventExtractor {
                                 event.id(),
                                 event.time(),
                                 event.patients(),
-                                event.decodedText()));
+                                event.decodedText(),
+ hasEnvelope ? new EventContext(null, List.of(container)) : event.context()));
             }
         } else if (hasEnvelope) {
             List<Bytes> slices = new ArrayList<>();

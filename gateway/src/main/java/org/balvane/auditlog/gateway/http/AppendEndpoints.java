@@ -33,11 +33,11 @@ public final class AppendEndpoints {
     }
 
     CompletableFuture<Reply> appendEntry(Call call) {
-        return appender.appendOrReplay(call, version -> appendEntry(call, version));
+        return appender.appendOrReplay(call, version -> appendEntry(call, version), (receipts, _) -> createEntryReply(call, receipts.next()));
     }
 
     private CompletableFuture<Reply> appendEntry(Call call, ParserVersion version) {
-        boolean discloses = DisclosureWriter.isRequested(call);
+        var _ = DisclosureWriter.isRequested(call);
         Bytes data = checkEntryLength(call.decodeBody());
         Batch batch = version == ParserVersion.CURRENT
                 ? routeBody(call, data, true)
@@ -47,20 +47,21 @@ public final class AppendEndpoints {
                         ? appender.appendRecord(call, batch.records().getFirst(), version)
                                 .thenApply(List::getFirst)
                         : appender.appendBatch(call, batch, version).thenApply(Iterator::next);
-        CompletableFuture<Reply> reply = discloses
-                ? result.thenCompose(receipt -> disclosureWriter.createReply(HttpResponseStatus.CREATED, receipt))
-                : result.thenApply(receipt -> receiptWriter.createReply(HttpResponseStatus.CREATED, receipt));
-        return reply.thenCombine(
-                result,
-                (created, receipt) -> addProblems(
-                        created.withHeader(
-                                HttpHeaderNames.LOCATION,
-                                "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index()),
-                        batch));
+        return result.thenCompose(receipt -> createEntryReply(call, receipt)).thenApply(reply -> addProblems(reply, batch));
+    }
+
+    private CompletableFuture<Reply> createEntryReply(Call call, Receipt receipt) {
+        CompletableFuture<Reply> reply = DisclosureWriter.isRequested(call)
+                ? disclosureWriter.createReply(HttpResponseStatus.CREATED, receipt)
+                : CompletableFuture.completedFuture(receiptWriter.createReply(HttpResponseStatus.CREATED, receipt));
+        return reply.thenApply(created -> created.withHeader(
+                HttpHeaderNames.LOCATION, "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index()));
     }
 
     CompletableFuture<Reply> appendAuditEvent(Call call) {
-        return appender.appendOrReplay(call, version -> appendAuditEvent(call, version));
+        return appender.appendOrReplay(call, version -> appendAuditEvent(call, version), (receipts, count) -> {
+ call.reservation().add((count - 1L) * FHIR_RECEIPT_BYTES);
+ return CompletableFuture.completedFuture(Fhir.createSuccess(Appender.collectReceipts(receipts), receiptWriter));});
     }
 
     private CompletableFuture<Reply> appendAuditEvent(Call call, ParserVersion version) {
@@ -83,22 +84,39 @@ public final class AppendEndpoints {
 
     CompletableFuture<Reply> appendFhirBatch(Call call) {
         FhirBatch request = new FhirBatch(call, appender.createParserContext(call));
-        return appender.appendBatch(call, request.getBatch(), ParserVersion.CURRENT)
-                .thenApply(receipts -> request.createReply(receipts, receiptWriter));
+        return appender.appendOrReplay(
+                call,
+                version -> appender.appendBatch(call, request.getBatch(), version)
+                        .thenApply(receipts -> request.createReply(receipts, receiptWriter)),
+                (receipts, count) -> {
+                    if (count != request.countReceipts()) {
+                        throw new HttpError(
+                                HttpResponseStatus.UNPROCESSABLE_ENTITY,
+                                "another release took " + count + " events of this request, and this one accepts "
+                                        + request.countReceipts() + "; nothing more was appended",
+                                true);
+                    }
+                    return CompletableFuture.completedFuture(request.createReply(receipts, receiptWriter));
+                });
     }
 
     CompletableFuture<Reply> appendBatch(Call call) {
-        return appender.appendOrReplay(call, version -> appendBatch(call, version));
+        return appender.appendOrReplay(
+                call, version -> appendBatch(call, version), (receipts, _) -> createBatchReply(call, receipts));
     }
 
     private CompletableFuture<Reply> appendBatch(Call call, ParserVersion version) {
-        boolean discloses = DisclosureWriter.isRequested(call);
+        var _ = DisclosureWriter.isRequested(call);
         Batch batch = BatchParser.parse(call, version, appender.createParserContext(call));
         return appender.appendBatch(call, batch, version)
-                .thenCompose(receipts -> discloses
-                        ? disclosureWriter.createListReply(call, receipts)
-                        : CompletableFuture.completedFuture(receiptWriter.createListReply(receipts)))
+                .thenCompose(receipts -> createBatchReply(call, receipts))
                 .thenApply(reply -> addProblems(reply, batch));
+    }
+
+    private CompletableFuture<Reply> createBatchReply(Call call, Iterator<Receipt> receipts) {
+        return DisclosureWriter.isRequested(call)
+                ? disclosureWriter.createListReply(call, receipts)
+                : CompletableFuture.completedFuture(receiptWriter.createListReply(receipts));
     }
 
     private static Reply addProblems(Reply reply, Batch batch) {
@@ -114,7 +132,7 @@ public final class AppendEndpoints {
         BatchParser.Context context = appender.createParserContext(call);
         BatchBuilder builder =
                 new BatchBuilder(call, new BatchProblems(call), context.limits(), data.length(), isOpaque);
-        builder.addRecord(
+        builder.addRecord(data,
                 RecordRouter.create(null, context.fhirServer())
                         .routeRecord(data, MissingNode.getInstance(), call.findRoutingKey()),
                 null);

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
@@ -114,7 +116,7 @@ public final class Appender {
                                 List.of(),
                                 idempotency,
                                 version,
-                                positions -> spool.awaitReceipts(positions, positions))
+                                positions -> positions)
                         .thenApply(Appender::collectReceipts);
     }
 
@@ -133,30 +135,58 @@ public final class Appender {
                 notices,
                 idempotency,
                 version,
-                positions -> spool.awaitReceipts(
-                        positions,
-                        selectFirstPositions(
-                                batch.records(), positions.subList(0, positions.size() - notices.size()))));
+                positions -> selectFirstPositions(
+                                batch.records(), positions.subList(0, positions.size() - notices.size())));
     }
 
     /**
-     * Runs {@code append} with the current parser. If that refuses a request whose idempotency key is stored, it may be the retry
-     * of one that an earlier parser accepted, so those are tried too.
+     * Runs {@code append} with the current parser. If that refuses a request whose idempotency key is stored, it may be the retry of one
+     * that was parsed by other rules. {@code respond} then gets the receipts that are stored for the same bytes, and their count.
      */
-    CompletableFuture<Reply> appendOrReplay(Call call, Function<ParserVersion, CompletableFuture<Reply>> append) {
+    CompletableFuture<Reply> appendOrReplay(
+            Call call,
+            Function<ParserVersion, CompletableFuture<Reply>> append,
+            BiFunction<Iterator<Receipt>, Integer, CompletableFuture<Reply>> respond) {
         CompletableFuture<Reply> result =
                 CompletableFuture.completedFuture(ParserVersion.CURRENT).thenCompose(append);
-        return call.headers().contains(IDEMPOTENCY_KEY)
-                ? result.exceptionallyCompose(failure -> replayRequest(call, append, failure))
-                : result;
+        if (!call.headers().contains(IDEMPOTENCY_KEY)) {
+            return result;
+        }
+        return result.exceptionallyCompose(failure -> isTemporary(failure)
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(call)
+                        .thenComposeAsync(
+                                _ -> {
+                                    Idempotency key = Objects.requireNonNull(computeIdempotency(call, List.of()));
+                                    List<Position> selected = spool.hasRequest(key)
+                                            ? spool.findPositions(key.computeForResponse(call.computeRequestHash()))
+                                            : null;
+                                    return selected == null
+                                            ? replayRequest(call, append, failure)
+                                            : awaitStoredResponse(key, selected)
+                                                    .thenCompose(stored -> respond.apply(stored, selected.size()));
+                                },
+                                Thread::startVirtualThread));
     }
 
+    private CompletableFuture<Iterator<Receipt>> awaitStoredResponse(Idempotency key, List<Position> selected) {
+        List<Position> positions = spool.listPositions(key);
+        return convertFailure(
+                limitWait(
+                        spool.awaitReceipts(positions.isEmpty() ? selected : positions, selected),
+                        admitRequest(),
+                        () -> describeSpooled(selected)),
+                () -> describeRetry(List.of(), key));
+    }
+
+    private String describeSpooled(List<Position> positions) {
+        return "the entries stay spooled, and the gateway keeps sending them" + spool.describeLastProblem(positions);
+    }
+
+    /** Releases up to 4850d3b2 stored only the hash of their parse, so the earlier parsers are tried too. */
     private CompletableFuture<Reply> replayRequest(
             Call call, Function<ParserVersion, CompletableFuture<Reply>> append, Throwable firstFailure) {
         CompletableFuture<Reply> result = CompletableFuture.failedFuture(firstFailure);
-        if (isTemporary(firstFailure)) {
-            return result;
-        }
         for (ParserVersion version : EARLIER_PARSERS) {
             result = result.exceptionallyComposeAsync(
                     refusal -> isTemporary(refusal)
@@ -206,24 +236,23 @@ public final class Appender {
                 () -> UNSAFE_RETRY_ADVICE);
     }
 
-    private <T> CompletableFuture<T> appendSpooled(
+    private CompletableFuture<Iterator<Receipt>> appendSpooled(
             Call call,
             List<KeyedRecord> records,
             List<Spool.Group> notices,
             @Nullable Idempotency idempotency,
             ParserVersion version,
-            Function<List<Position>, CompletableFuture<T>> awaitResult) {
+            UnaryOperator<List<Position>> responseSelector) {
         long deadlineNanos = admitRequest();
         CompletableFuture<List<Position>> spooled = version == ParserVersion.CURRENT
-                ? spoolRecords(call, records, notices, idempotency)
+                ? spoolRecords(call, records, notices, idempotency, responseSelector)
                 : findStoredPositions(Objects.requireNonNull(idempotency), version);
         return convertFailure(
                 limitWait(
-                        spooled.thenCompose(awaitResult),
+                        spooled.thenCompose(positions -> spool.awaitReceipts(positions, responseSelector.apply(positions))),
                         deadlineNanos,
                         () -> spooled.state() == Future.State.SUCCESS
-                                ? "the entries stay spooled, and the gateway keeps sending them"
-                                        + spool.describeLastProblem(spooled.resultNow())
+                                ? describeSpooled(spooled.resultNow())
                                 : "the entries still wait for the gateway's disk"),
                 () -> describeRetry(records, idempotency));
     }
@@ -270,7 +299,7 @@ public final class Appender {
         return firstPositions;
     }
 
-    private static List<Receipt> collectReceipts(Iterator<Receipt> iterator) {
+    static List<Receipt> collectReceipts(Iterator<Receipt> iterator) {
         List<Receipt> collected = new ArrayList<>(1);
         iterator.forEachRemaining(collected::add);
         return collected;
@@ -306,7 +335,7 @@ public final class Appender {
 
     /** Writes all entries of {@code records} and {@code notices} to the spool atomically. */
     private CompletableFuture<List<Position>> spoolRecords(
-            Call call, List<KeyedRecord> records, List<Spool.Group> notices, @Nullable Idempotency idempotency) {
+            Call call, List<KeyedRecord> records, List<Spool.Group> notices, @Nullable Idempotency idempotency, UnaryOperator<List<Position>> responseSelector) {
         if (!call.hasValidRoutingKey()) {
             return CompletableFuture.supplyAsync(
                     () -> findPositionsUnderInvalidKey(records, idempotency), Thread::startVirtualThread);
@@ -325,7 +354,7 @@ public final class Appender {
         Supplier<CompletableFuture<List<Position>>> submission = () -> {
             List<Spool.Group> groups = new ArrayList<>(notices);
             groups.addFirst(sealRecords(call, records, idempotency));
-            return spool.offer(groups);
+            return spool.offer(groups, idempotency == null ? null : new Spool.Response(idempotency.computeForResponse(call.computeRequestHash()), responseSelector));
         };
         return copiedBytes > MAX_INLINE_COPIED_BYTES
                 ? CompletableFuture.completedFuture(submission)
@@ -343,7 +372,7 @@ public final class Appender {
                 Hash identity = ownIdentity != null
                         ? ownIdentity.identifyEntry(tokenHash, 0)
                         : idempotency == null ? null : idempotency.identifyEntry(tokenHash, entryGroups.size());
-                entryGroups.add(new Spool.Group(List.of(sealEntry(record, entry, identity)), ownIdentity));
+                entryGroups.add(record.createGroup(entry, sealEntry(record, entry, identity), ownIdentity));
             }
         }
         return new Spool.Group(List.of(), entryGroups, idempotency);

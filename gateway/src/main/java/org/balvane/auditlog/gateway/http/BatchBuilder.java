@@ -85,8 +85,9 @@ final class BatchBuilder {
         unkeyedIndexes.set(records.size());
     }
 
-    /** Adds the parts of one record. A non-null {@code identity} of the record identifies those that have no id of their own. */
-    void addRecord(Routing routing, @Nullable Idempotency identity) {
+    /** Adds the parts of {@code record}. A non-null {@code identity} of the record identifies those that have no id of their own. */
+    void addRecord(Bytes record, Routing routing, @Nullable Idempotency identity) {
+        RecordIdentities receivedIdentities = new RecordIdentities(call.caller(), record, identity, routing.parts().size());
         routing.missingKeys().forEach(this::reportMissingKey);
         Idempotency partIdentity = identity;
         for (Part part : routing.parts()) {
@@ -108,7 +109,8 @@ final class BatchBuilder {
                             ? entry -> part.classifyEntry(entry, Bytes.fromUtf8(call.caller()))
                             : EntryClass::classifyRecord,
                     Objects.requireNonNullElseGet(part.senderKey(), call::getDefaultKey),
-                    part.content().id() == null ? partIdentity : Idempotency.computeForRecord(call.caller(), data));
+                    part.content().id() == null ? partIdentity : Idempotency.computeForRecord(call.caller(), data),
+ receivedIdentities.identifyPart(part.content()));
         }
     }
 
@@ -136,7 +138,8 @@ final class BatchBuilder {
             Map<Bytes, Bytes> references,
             Function<Entry, EntryClass> classifier,
             Bytes hashedKey,
-            @Nullable Idempotency identity) {
+            @Nullable Idempotency identity,
+            @Nullable Idempotency receivedIdentity) {
         if (data.length() > Limits.MAX_ENTRY_BYTES) {
             problems.reportProblem(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(data.length()));
@@ -152,6 +155,8 @@ final class BatchBuilder {
                 sliceIdentity = sliceIdentity.computeSuccessor(slice);
             }
             addSlice(KeyedRecord.create(slice, keys, hashedKey, sliceIdentity)
+                    // The slices of two stored forms do not correspond.
+                    .withReceivedIdentity(slice.length() == data.length() ? receivedIdentity : null)
                     .withReferences(references)
                     .withClassifier(classifier));
             start += slice.length();

@@ -72,7 +72,7 @@ final class BatchParser {
         if (data.length() > Limits.MAX_ENTRY_BYTES) {
             builder.reserveTree(data.length());
         }
-        builder.addRecord(
+        builder.addRecord(data,
                 routeRecord(data, MissingNode.getInstance(), version),
                 idPointer != null && JsonRecords.hasIdBeforeError(data, idPointer)
                         ? Idempotency.computeForRecord(call.caller(), data)
@@ -107,7 +107,7 @@ final class BatchParser {
             problems.reportProblem("key_pointer " + router.keyPointer()
                     + " selects no key; correct it, or send Routing-Key for records without one");
         }
-        builder.addRecord(routing, identity);
+        builder.addRecord(data, routing, identity);
     }
 
     /** Returns a missing node for white space. If no pointer needs the tree of {@code data}, returns a null node instead. */

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -111,6 +113,16 @@ record Call(
                         HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
                         "Content-Encoding is '" + encoding + "'; expected gzip or none");
         };
+    }
+
+    /** Returns the hash of everything that selects the entries of an append. */
+    Hash computeRequestHash() {
+        Encoder request = new Encoder().write(Bytes.fromUtf8(uri.path())).write(Bytes.fromUtf8(getMediaType()));
+        request.writeList(listRoutingKeys());
+        for (String name : List.of("id_pointer", "key_pointer", "record_pointer", "on_invalid")) {
+            request.writeList(uri.parameters().getOrDefault(name, List.of()).stream().map(Bytes::fromUtf8).toList());
+        }
+        return Hash.compute(request.write(Hash.compute(decodeBody())).toBytes());
     }
 
     String getMediaType() {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.Collections;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -84,6 +85,11 @@ final class FhirBatch {
         return builder.build();
     }
 
+    /** Returns how many receipts {@link #createReply} takes. */
+    int countReceipts() {
+        return Collections.frequency(results, Result.CREATED);
+    }
+
     /** {@code receipts} has one element for each record of {@link #getBatch}. */
     Reply createReply(Iterator<Receipt> receipts, ReceiptWriter receiptWriter) {
         return Reply.createStreamed(Fhir.MEDIA_TYPE, output -> {
@@ -158,7 +164,7 @@ final class FhirBatch {
             return new Result(
                     HttpResponseStatus.BAD_REQUEST, routing.missingKeys().getFirst());
         }
-        builder.addRecord(routing, null);
+        builder.addRecord(event.resource(), routing, null);
         return Result.CREATED;
     }
 }

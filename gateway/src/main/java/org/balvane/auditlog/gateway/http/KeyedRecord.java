@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.gateway.store.Spool;
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -15,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param entries the record under each of its routing keys, before sealing
  * @param hashedEntry stands for the record in the hash that is stored with an {@code Idempotency-Key}. Those hashes
  *     outlast an upgrade, so it must not change when the gateway learns to find more keys in a record
- * @param identity identifies the record across requests, or null
+ * @param identity identifies the record across requests by its stored bytes, or null. Its salts derive from it
+ * @param receivedIdentity identifies it by the received bytes too, or null
  * @param classifier gives the class that each entry declares
  */
 record KeyedRecord(
         List<Entry> entries,
         Entry hashedEntry,
         @Nullable Idempotency identity,
+        @Nullable Idempotency receivedIdentity,
         Function<Entry, EntryClass> classifier) {
     /** Creates a record under {@code keys} or, if there are none, under {@code hashedKey}. */
     static KeyedRecord create(Bytes data, List<Bytes> keys, Bytes hashedKey, @Nullable Idempotency identity) {
@@ -35,11 +39,16 @@ record KeyedRecord(
                                 .toList(),
                 hashedEntry,
                 identity,
+                null,
                 EntryClass::classifyRecord);
     }
 
     KeyedRecord withClassifier(Function<Entry, EntryClass> newClassifier) {
-        return new KeyedRecord(entries, hashedEntry, identity, newClassifier);
+        return new KeyedRecord(entries, hashedEntry, identity, receivedIdentity, newClassifier);
+    }
+
+    KeyedRecord withReceivedIdentity(@Nullable Idempotency newIdentity) {
+        return new KeyedRecord(entries, hashedEntry, identity, Objects.equals(newIdentity, identity) ? null : newIdentity, classifier);
     }
 
     /** Replaces the data under each key of {@code references}. */
@@ -53,6 +62,7 @@ record KeyedRecord(
                                 .toList(),
                         hashedEntry,
                         identity,
+                        receivedIdentity,
                         classifier);
     }
 
@@ -68,5 +78,17 @@ record KeyedRecord(
     @Nullable
     Idempotency identifyEntry(Entry entry) {
         return identity == null ? null : identity.computeForKey(entry.key());
+    }
+
+    /** Returns the group that takes {@code sealed}, the sealed form of {@code entry}, unless either identity is known. */
+    Spool.Group createGroup(Entry entry, Entry sealed, @Nullable Idempotency entryIdentity) {
+        Spool.Group group = new Spool.Group(List.of(sealed), entryIdentity);
+        if (receivedIdentity == null || identity == null) {
+            return group;
+        }
+        Idempotency received = receivedIdentity.computeForKey(entry.key());
+        return receivedIdentity.keyHash().equals(identity.keyHash())
+                ? new Spool.Group(group.entries(), received)
+                : new Spool.Group(List.of(), List.of(group), received);
     }
 }

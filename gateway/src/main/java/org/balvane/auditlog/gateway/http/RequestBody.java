@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -21,6 +22,7 @@ final class RequestBody {
     private byte[] array = new byte[0];
     private int length;
     private int firstCapacity;
+    private @Nullable Bytes decompressed;
 
     RequestBody(MemoryBudget.Reservation reservation) {
         this.reservation = reservation;
@@ -54,9 +56,13 @@ final class RequestBody {
     void clear() {
         array = new byte[0];
         length = 0;
+        decompressed = null;
     }
 
     Bytes decompressGzip() {
+        if (decompressed != null) {
+            return decompressed;
+        }
         RequestBody result = new RequestBody(reservation);
         // The JDK's GZIPInputStream takes a damaged or foreign header after the first member for the end of the input.
         try (InputStream input = GzipCompressorInputStream.builder()
@@ -69,7 +75,8 @@ final class RequestBody {
         } catch (IOException e) {
             throw new HttpError(HttpResponseStatus.BAD_REQUEST, "the body is not valid gzip: " + e);
         }
-        return result.toBytes();
+        decompressed = result.toBytes();
+        return decompressed;
     }
 
     private void ensureCapacity(int needed) {

@@ -13,9 +13,27 @@ import org.balvane.auditlog.format.Hash;
  * @param keyHash covers the caller and its idempotency key
  * @param contentHash covers the routing keys and data of the request's entries, before sealing
  * @param earlierContentHash what release 0.2.0 stored for the same request, which covers one key of each record
+ * @param fallbacks other identities under which the same record may have been taken. They are looked up, and never stored
  */
-public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash) {
+public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash, List<Idempotency> fallbacks) {
     private static final int TYPICAL_IDENTITY_BYTES = 80;
+
+    public Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash) {
+        this(keyHash, contentHash, earlierContentHash, List.of());
+    }
+
+    public Idempotency withFallbacks(List<Idempotency> newFallbacks) {
+        return new Idempotency(keyHash, contentHash, earlierContentHash, newFallbacks);
+    }
+
+    /** Identifies the response to the request under this key that was received as {@code requestHash}, however that is parsed. */
+    public Idempotency computeForResponse(Hash requestHash) {
+        return fromEncoded(new Encoder(TYPICAL_IDENTITY_BYTES)
+                .writeString("")
+                .writeString("response")
+                .write(keyHash)
+                .write(requestHash));
+    }
 
     /**
      * Identifies a record that holds a unique id by all of its {@code data}, so that a caller that reuses an id for
@@ -42,7 +60,8 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
                 .writeString("")
                 .writeString("key")
                 .write(keyHash)
-                .write(Hash.compute(routingKey)));
+                .write(Hash.compute(routingKey)))
+                .withFallbacks(fallbacks.isEmpty() ? fallbacks : fallbacks.stream().map(fallback -> fallback.computeForKey(routingKey)).toList());
     }
 
     /** Returns what identifies entry {@code ordinal} of this request or record at every gateway that knows the caller's {@code secret}. */

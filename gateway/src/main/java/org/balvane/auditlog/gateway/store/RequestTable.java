@@ -47,9 +47,19 @@ final class RequestTable {
 
     @Nullable
     Row findRow(Idempotency idempotency) {
-        return batchRows
+        Row row = batchRows
                 .computeIfAbsent(idempotency.keyHash(), _ -> Optional.ofNullable(readRow(idempotency)))
                 .orElse(null);
+        if (row != null) {
+            return row;
+        }
+        for (Idempotency fallback : idempotency.fallbacks()) {
+            Row fallbackRow = findRow(fallback);
+            if (fallbackRow != null) {
+                return new Row(idempotency.contentHash(), fallbackRow.positions(), fallbackRow.createdMillis());
+            }
+        }
+        return null;
     }
 
     void addRow(Database.Batch batch, Idempotency idempotency, List<Position> positions) {

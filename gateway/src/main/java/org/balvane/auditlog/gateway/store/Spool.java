@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.util.function.UnaryOperator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,6 +69,9 @@ public final class Spool {
             return byteCount;
         }
     }
+
+    /** The positions whose receipts answer a request, which {@code selector} takes from all of its own. They are stored under {@code idempotency}. */
+    public record Response(Idempotency idempotency, UnaryOperator<List<Position>> selector) {}
 
     /** {@code write} runs on the writer thread and returns what to do once the batch is durable. */
     private interface Submission {
@@ -191,6 +195,11 @@ public final class Spool {
      * original positions.
      */
     public CompletableFuture<List<Position>> offer(List<Group> groups) {
+        return offer(groups, null);
+    }
+
+    /** Like {@link #offer(List)}, and stores {@code response} atomically with the entries. */
+    public CompletableFuture<List<Position>> offer(List<Group> groups, @Nullable Response response) {
         // A caller's timeout releases its memory reservation, but its submission stays queued.
         if (offeredBytes.get() > MAX_OFFERED_BYTES) {
             return CompletableFuture.failedFuture(new SpoolRefusal(
@@ -200,7 +209,7 @@ public final class Spool {
         offeredBytes.addAndGet(length);
         CompletableFuture<List<Position>> result = new CompletableFuture<>();
         submissions.add(batch -> {
-            Runnable completion = admitRequest(batch, groups, result);
+            Runnable completion = admitRequest(batch, groups, response, result);
             return () -> {
                 offeredBytes.addAndGet(-length);
                 completion.run();
@@ -209,9 +218,12 @@ public final class Spool {
         return result;
     }
 
-    private Runnable admitRequest(Database.Batch batch, List<Group> groups, CompletableFuture<List<Position>> result) {
+    private Runnable admitRequest(Database.Batch batch, List<Group> groups, @Nullable Response response, CompletableFuture<List<Position>> result) {
         try {
             List<Position> positions = admitGroups(batch, groups);
+            if (response != null && requests.findRow(response.idempotency()) == null) {
+                requests.addRow(batch, response.idempotency(), response.selector().apply(positions));
+            }
             return () -> result.complete(positions);
         } catch (SpoolRefusal e) {
             return () -> result.completeExceptionally(e);
@@ -276,6 +288,12 @@ public final class Spool {
     public @Nullable List<Position> findPositions(Idempotency idempotency) {
         RequestTable.Row request = requests.readRow(idempotency);
         return request != null && idempotency.hasContentHash(request.contentHash()) ? request.positions() : null;
+    }
+
+    /** Returns the positions of the request that was taken under the key of {@code idempotency}, whatever its content. It reads the disk. */
+    public List<Position> listPositions(Idempotency idempotency) {
+        RequestTable.Row request = requests.readRow(idempotency);
+        return request == null ? List.of() : request.positions();
     }
 
     public boolean isSaved(List<Position> positions) {
@@ -452,7 +470,8 @@ public final class Spool {
     private void collectNewEntries(List<Group> groups, Set<Hash> seenKeys, List<Entry> newEntries) throws SpoolRefusal {
         for (Group group : groups) {
             Idempotency idempotency = group.idempotency();
-            if (idempotency == null || (seenKeys.add(idempotency.keyHash()) && !wasTaken(idempotency))) {
+            if (idempotency == null || (!wasTaken(idempotency)
+ && idempotency.fallbacks().stream().map(Idempotency::keyHash).noneMatch(seenKeys::contains) && seenKeys.add(idempotency.keyHash()))) {
                 newEntries.addAll(group.entries());
                 collectNewEntries(group.subgroups(), seenKeys, newEntries);
             }

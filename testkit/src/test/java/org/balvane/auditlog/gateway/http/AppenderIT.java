@@ -137,6 +137,46 @@ final class AppenderIT {
     }
 
     @Test
+    void recognizesARetryThatIsParsedDifferently() throws Exception {
+        HttpHeaders headers =
+                new DefaultHttpHeaders().set("Content-Type", "text/plain").set(Appender.IDEMPOTENCY_KEY, "reparsed");
+        Batch otherParse = new Batch(
+                List.of(KeyedRecord.create(Bytes.fromUtf8("a and b"), List.of(CALLER, Bytes.fromUtf8("b")), CALLER, null)),
+                0,
+                "",
+                List.of());
+        new Appender(loadFiles(60), client, spool, receipts)
+                .appendBatch(createCall(headers, "/", "a\nb"), otherParse, ParserVersion.CURRENT)
+                .get();
+        long receiptCount = receipts.getStoredCount();
+
+        assertThat(appendBatch(60, headers, "/", "a\nb").status().code()).isEqualTo(200);
+        assertThatThrownBy(() -> appendBatch(60, headers, "/", "a\nc")).hasMessageContaining("used for other entries");
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount);
+    }
+
+    @Test
+    void savesAnEventWithAnIdOncePerServerInAnyStoredForm() throws Exception {
+        String event = "{'resourceType':'AuditEvent','id':'1','patient':{'reference':'Patient/1'}}";
+        String bundle = "{'resourceType':'Bundle',%s'entry':[{%s'resource':" + event + "}]}";
+        String link = "'link':[{'relation':'self','url':'https://a/AuditEvent'}],";
+        String fullUrl = "'fullUrl':'https://a/AuditEvent/1',";
+        long receiptCount = receipts.getStoredCount();
+
+        for (String body : List.of(
+                bundle.formatted(link, ""),
+                bundle.formatted(link, fullUrl),
+                bundle.formatted("", fullUrl),
+                bundle.formatted("", fullUrl.replace("//a", "//b")),
+                event.replace("'1'", "'2'"),
+                bundle.formatted(link, "").replace("'1'", "'2'"))) {
+            appendBatch(60, new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON), "/", body.replace('\'', '"'));
+        }
+
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount + 3);
+    }
+
+    @Test
     void recognizesARetryUnderARoutingKeyThatIsNotUtf8() throws Exception {
         Bytes key = Bytes.wrap("Müller".getBytes(StandardCharsets.ISO_8859_1));
         List<Entry> entries = List.of(new Entry(key, Bytes.fromUtf8("{\"id\":\"a\"}")));
