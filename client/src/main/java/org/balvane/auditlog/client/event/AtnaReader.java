@@ -42,7 +42,13 @@ final class AtnaReader {
             budget.markIncomplete();
         }
         return new AuditEvent(
-                List.of(message), message, null, atna.time, atna.patients.toList(), atna.decodedText.toString(), EventContext.NONE);
+                List.of(message),
+                message,
+                null,
+                atna.time,
+                atna.patients.toList(),
+                atna.decodedText.toString(),
+                EventContext.NONE);
     }
 
     static XMLStreamReader createReader(Bytes message) throws XMLStreamException {

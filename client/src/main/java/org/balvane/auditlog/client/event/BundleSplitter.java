@@ -64,7 +64,13 @@ final class BundleSplitter {
         EventContext context = new EventContext(server, targetSlices);
         if (targets.isEmpty() && !patients.hasUsedDefaultServer()) {
             return new AuditEvent(
-                    List.of(data), data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText(), context);
+                    List.of(data),
+                    data,
+                    event.findId(),
+                    event.findTime(),
+                    patients.toList(),
+                    event.getDecodedText(),
+                    context);
         }
         List<Bytes> slices = new ArrayList<>(List.of(createBundleStart(fullUrl), data, ENTRY_END));
         targetSlices.forEach(target -> slices.addAll(List.of(COMMA, target)));

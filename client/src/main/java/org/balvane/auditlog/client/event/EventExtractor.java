@@ -111,7 +111,7 @@ public final class EventExtractor {
                                 event.time(),
                                 event.patients(),
                                 event.decodedText(),
- hasEnvelope ? new EventContext(null, List.of(container)) : event.context()));
+                                hasEnvelope ? new EventContext(null, List.of(container)) : event.context()));
             }
         } else if (hasEnvelope) {
             List<Bytes> slices = new ArrayList<>();

@@ -33,7 +33,8 @@ public final class AppendEndpoints {
     }
 
     CompletableFuture<Reply> appendEntry(Call call) {
-        return appender.appendOrReplay(call, version -> appendEntry(call, version), (receipts, _) -> createEntryReply(call, receipts.next()));
+        return appender.appendOrReplay(
+                call, version -> appendEntry(call, version), (receipts, _) -> createEntryReply(call, receipts.next()));
     }
 
     private CompletableFuture<Reply> appendEntry(Call call, ParserVersion version) {
@@ -47,7 +48,8 @@ public final class AppendEndpoints {
                         ? appender.appendRecord(call, batch.records().getFirst(), version)
                                 .thenApply(List::getFirst)
                         : appender.appendBatch(call, batch, version).thenApply(Iterator::next);
-        return result.thenCompose(receipt -> createEntryReply(call, receipt)).thenApply(reply -> addProblems(reply, batch));
+        return result.thenCompose(receipt -> createEntryReply(call, receipt))
+                .thenApply(reply -> addProblems(reply, batch));
     }
 
     private CompletableFuture<Reply> createEntryReply(Call call, Receipt receipt) {
@@ -60,8 +62,10 @@ public final class AppendEndpoints {
 
     CompletableFuture<Reply> appendAuditEvent(Call call) {
         return appender.appendOrReplay(call, version -> appendAuditEvent(call, version), (receipts, count) -> {
- call.reservation().add((count - 1L) * FHIR_RECEIPT_BYTES);
- return CompletableFuture.completedFuture(Fhir.createSuccess(Appender.collectReceipts(receipts), receiptWriter));});
+            call.reservation().add((count - 1L) * FHIR_RECEIPT_BYTES);
+            return CompletableFuture.completedFuture(
+                    Fhir.createSuccess(Appender.collectReceipts(receipts), receiptWriter));
+        });
     }
 
     private CompletableFuture<Reply> appendAuditEvent(Call call, ParserVersion version) {
@@ -132,7 +136,8 @@ public final class AppendEndpoints {
         BatchParser.Context context = appender.createParserContext(call);
         BatchBuilder builder =
                 new BatchBuilder(call, new BatchProblems(call), context.limits(), data.length(), isOpaque);
-        builder.addRecord(data,
+        builder.addRecord(
+                data,
                 RecordRouter.create(null, context.fhirServer())
                         .routeRecord(data, MissingNode.getInstance(), call.findRoutingKey()),
                 null);

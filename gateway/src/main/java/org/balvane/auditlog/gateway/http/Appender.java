@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
@@ -19,8 +17,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -110,13 +110,7 @@ public final class Appender {
                         && record.entries().size() == 1
                         && call.hasValidRoutingKey()
                 ? appendUnspooled(record).thenApply(List::of)
-                : appendSpooled(
-                                call,
-                                List.of(record),
-                                List.of(),
-                                idempotency,
-                                version,
-                                positions -> positions)
+                : appendSpooled(call, List.of(record), List.of(), idempotency, version, positions -> positions)
                         .thenApply(Appender::collectReceipts);
     }
 
@@ -135,8 +129,8 @@ public final class Appender {
                 notices,
                 idempotency,
                 version,
-                positions -> selectFirstPositions(
-                                batch.records(), positions.subList(0, positions.size() - notices.size())));
+                positions ->
+                        selectFirstPositions(batch.records(), positions.subList(0, positions.size() - notices.size())));
     }
 
     /**
@@ -249,7 +243,8 @@ public final class Appender {
                 : findStoredPositions(Objects.requireNonNull(idempotency), version);
         return convertFailure(
                 limitWait(
-                        spooled.thenCompose(positions -> spool.awaitReceipts(positions, responseSelector.apply(positions))),
+                        spooled.thenCompose(
+                                positions -> spool.awaitReceipts(positions, responseSelector.apply(positions))),
                         deadlineNanos,
                         () -> spooled.state() == Future.State.SUCCESS
                                 ? describeSpooled(spooled.resultNow())
@@ -335,7 +330,11 @@ public final class Appender {
 
     /** Writes all entries of {@code records} and {@code notices} to the spool atomically. */
     private CompletableFuture<List<Position>> spoolRecords(
-            Call call, List<KeyedRecord> records, List<Spool.Group> notices, @Nullable Idempotency idempotency, UnaryOperator<List<Position>> responseSelector) {
+            Call call,
+            List<KeyedRecord> records,
+            List<Spool.Group> notices,
+            @Nullable Idempotency idempotency,
+            UnaryOperator<List<Position>> responseSelector) {
         if (!call.hasValidRoutingKey()) {
             return CompletableFuture.supplyAsync(
                     () -> findPositionsUnderInvalidKey(records, idempotency), Thread::startVirtualThread);
@@ -354,7 +353,12 @@ public final class Appender {
         Supplier<CompletableFuture<List<Position>>> submission = () -> {
             List<Spool.Group> groups = new ArrayList<>(notices);
             groups.addFirst(sealRecords(call, records, idempotency));
-            return spool.offer(groups, idempotency == null ? null : new Spool.Response(idempotency.computeForResponse(call.computeRequestHash()), responseSelector));
+            return spool.offer(
+                    groups,
+                    idempotency == null
+                            ? null
+                            : new Spool.Response(
+                                    idempotency.computeForResponse(call.computeRequestHash()), responseSelector));
         };
         return copiedBytes > MAX_INLINE_COPIED_BYTES
                 ? CompletableFuture.completedFuture(submission)

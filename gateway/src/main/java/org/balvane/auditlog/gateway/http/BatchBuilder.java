@@ -87,7 +87,8 @@ final class BatchBuilder {
 
     /** Adds the parts of {@code record}. A non-null {@code identity} of the record identifies those that have no id of their own. */
     void addRecord(Bytes record, Routing routing, @Nullable Idempotency identity) {
-        RecordIdentities receivedIdentities = new RecordIdentities(call.caller(), record, identity, routing.parts().size());
+        RecordIdentities receivedIdentities = new RecordIdentities(
+                call.caller(), record, identity, routing.parts().size());
         routing.missingKeys().forEach(this::reportMissingKey);
         Idempotency partIdentity = identity;
         for (Part part : routing.parts()) {
@@ -110,7 +111,7 @@ final class BatchBuilder {
                             : EntryClass::classifyRecord,
                     Objects.requireNonNullElseGet(part.senderKey(), call::getDefaultKey),
                     part.content().id() == null ? partIdentity : Idempotency.computeForRecord(call.caller(), data),
- receivedIdentities.identifyPart(part.content()));
+                    receivedIdentities.identifyPart(part.content()));
         }
     }
 

@@ -72,7 +72,8 @@ final class BatchParser {
         if (data.length() > Limits.MAX_ENTRY_BYTES) {
             builder.reserveTree(data.length());
         }
-        builder.addRecord(data,
+        builder.addRecord(
+                data,
                 routeRecord(data, MissingNode.getInstance(), version),
                 idPointer != null && JsonRecords.hasIdBeforeError(data, idPointer)
                         ? Idempotency.computeForRecord(call.caller(), data)

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.Hash;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -16,7 +14,9 @@ import java.util.regex.Pattern;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.input.UnsplittableInputs;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +120,9 @@ record Call(
         Encoder request = new Encoder().write(Bytes.fromUtf8(uri.path())).write(Bytes.fromUtf8(getMediaType()));
         request.writeList(listRoutingKeys());
         for (String name : List.of("id_pointer", "key_pointer", "record_pointer", "on_invalid")) {
-            request.writeList(uri.parameters().getOrDefault(name, List.of()).stream().map(Bytes::fromUtf8).toList());
+            request.writeList(uri.parameters().getOrDefault(name, List.of()).stream()
+                    .map(Bytes::fromUtf8)
+                    .toList());
         }
         return Hash.compute(request.write(Hash.compute(decodeBody())).toBytes());
     }

@@ -1,9 +1,9 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.Collections;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;

@@ -1,14 +1,14 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.gateway.store.Spool;
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.gateway.store.Idempotency;
+import org.balvane.auditlog.gateway.store.Spool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,8 @@ record KeyedRecord(
     }
 
     KeyedRecord withReceivedIdentity(@Nullable Idempotency newIdentity) {
-        return new KeyedRecord(entries, hashedEntry, identity, Objects.equals(newIdentity, identity) ? null : newIdentity, classifier);
+        return new KeyedRecord(
+                entries, hashedEntry, identity, Objects.equals(newIdentity, identity) ? null : newIdentity, classifier);
     }
 
     /** Replaces the data under each key of {@code references}. */

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Limits;
+import org.jspecify.annotations.Nullable;
 
 /** A growing request body, within the size limit and the memory budget. */
 final class RequestBody {

@@ -57,11 +57,16 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
     /** Identifies the entry that stores this record under {@code routingKey}. */
     public Idempotency computeForKey(Bytes routingKey) {
         return fromEncoded(new Encoder(TYPICAL_IDENTITY_BYTES)
-                .writeString("")
-                .writeString("key")
-                .write(keyHash)
-                .write(Hash.compute(routingKey)))
-                .withFallbacks(fallbacks.isEmpty() ? fallbacks : fallbacks.stream().map(fallback -> fallback.computeForKey(routingKey)).toList());
+                        .writeString("")
+                        .writeString("key")
+                        .write(keyHash)
+                        .write(Hash.compute(routingKey)))
+                .withFallbacks(
+                        fallbacks.isEmpty()
+                                ? fallbacks
+                                : fallbacks.stream()
+                                        .map(fallback -> fallback.computeForKey(routingKey))
+                                        .toList());
     }
 
     /** Returns what identifies entry {@code ordinal} of this request or record at every gateway that knows the caller's {@code secret}. */

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import java.util.function.UnaryOperator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
@@ -218,11 +218,16 @@ public final class Spool {
         return result;
     }
 
-    private Runnable admitRequest(Database.Batch batch, List<Group> groups, @Nullable Response response, CompletableFuture<List<Position>> result) {
+    private Runnable admitRequest(
+            Database.Batch batch,
+            List<Group> groups,
+            @Nullable Response response,
+            CompletableFuture<List<Position>> result) {
         try {
             List<Position> positions = admitGroups(batch, groups);
             if (response != null && requests.findRow(response.idempotency()) == null) {
-                requests.addRow(batch, response.idempotency(), response.selector().apply(positions));
+                requests.addRow(
+                        batch, response.idempotency(), response.selector().apply(positions));
             }
             return () -> result.complete(positions);
         } catch (SpoolRefusal e) {
@@ -470,8 +475,12 @@ public final class Spool {
     private void collectNewEntries(List<Group> groups, Set<Hash> seenKeys, List<Entry> newEntries) throws SpoolRefusal {
         for (Group group : groups) {
             Idempotency idempotency = group.idempotency();
-            if (idempotency == null || (!wasTaken(idempotency)
- && idempotency.fallbacks().stream().map(Idempotency::keyHash).noneMatch(seenKeys::contains) && seenKeys.add(idempotency.keyHash()))) {
+            if (idempotency == null
+                    || (!wasTaken(idempotency)
+                            && idempotency.fallbacks().stream()
+                                    .map(Idempotency::keyHash)
+                                    .noneMatch(seenKeys::contains)
+                            && seenKeys.add(idempotency.keyHash()))) {
                 newEntries.addAll(group.entries());
                 collectNewEntries(group.subgroups(), seenKeys, newEntries);
             }

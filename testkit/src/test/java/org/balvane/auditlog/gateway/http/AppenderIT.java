@@ -141,7 +141,8 @@ final class AppenderIT {
         HttpHeaders headers =
                 new DefaultHttpHeaders().set("Content-Type", "text/plain").set(Appender.IDEMPOTENCY_KEY, "reparsed");
         Batch otherParse = new Batch(
-                List.of(KeyedRecord.create(Bytes.fromUtf8("a and b"), List.of(CALLER, Bytes.fromUtf8("b")), CALLER, null)),
+                List.of(KeyedRecord.create(
+                        Bytes.fromUtf8("a and b"), List.of(CALLER, Bytes.fromUtf8("b")), CALLER, null)),
                 0,
                 "",
                 List.of());
