@@ -26,6 +26,7 @@ final class NodeFiles {
     private final Path genesisFile;
     private final Path tlsFile;
     private final Path dataDirectory;
+    private final Path generationRecord;
     private final MemberStores stores;
     private final SigningKeys signingKeys;
     private ConfigurationChain savedConfigurations;
@@ -38,6 +39,7 @@ final class NodeFiles {
         genesisFile = settingsFile.resolveSibling(settings.genesisFile());
         tlsFile = settingsFile.resolveSibling(settings.tlsFile());
         dataDirectory = settingsFile.resolveSibling(settings.dataDirectory());
+        generationRecord = settings.resolveGenerationRecord(settingsFile);
         stores = settings.resolveStores(settingsFile);
         savedConfigurations = GenesisFile.read(genesisFile);
         Configuration newest = savedConfigurations.getNewest();
@@ -62,6 +64,10 @@ final class NodeFiles {
 
     Path getDataDirectory() {
         return dataDirectory;
+    }
+
+    Path getGenerationRecord() {
+        return generationRecord;
     }
 
     ConfigurationChain getSavedConfigurations() {

@@ -97,6 +97,14 @@ public record NodeSettings(
                 settingsFile, fragmentStore, s3ConfigFile, settingsFile.resolveSibling(dataDirectory));
     }
 
+    /** Returns the file, outside the data directory, that identifies the directory that the node last voted from. */
+    public Path resolveGenerationRecord(Path settingsFile) {
+        return settingsFile
+                .resolveSibling(genesisFile)
+                .resolveSibling("generations")
+                .resolve("member-" + member + "-shard-" + shard);
+    }
+
     /** Checks that both listeners can be bound, given the node's {@code host:port} in the configuration. */
     public void checkListeners(String nodeAddress) throws IOException {
         if (listenHost.isEmpty()) {

@@ -175,7 +175,6 @@ final class ReplicaSession implements AutoCloseable {
                 onFailure);
         CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
         marker.checkOriginal();
-        RestartOrder restartOrder = new RestartOrder(context);
         NodeSettings settings = context.files().getSettings();
         RangeStore ranges = new RangeStore(
                 new Disk(),
@@ -189,13 +188,16 @@ final class ReplicaSession implements AutoCloseable {
         LogStore store = openStore(context, host);
         LookupIndex lookupIndex;
         CopyMarkerRenewer markerRenewer;
+        RestartOrder restartOrder;
         try {
+            // Opening the store deletes the order of an outdated directory.
+            restartOrder = new RestartOrder(context);
             lookupIndex = new LookupIndex(
                     context.files().getDataDirectory(),
                     store.getHistory(),
                     store.getMaintenance()::getExpiredSize,
                     System::nanoTime);
-            markerRenewer = new CopyMarkerRenewer(marker);
+            markerRenewer = new CopyMarkerRenewer(marker, store);
         } catch (IOException | FormatException e) {
             store.close();
             throw e;
@@ -365,6 +367,7 @@ final class ReplicaSession implements AutoCloseable {
         NodeSettings settings = context.files().getSettings();
         return LogStore.open(
                 context.files().getDataDirectory(),
+                context.files().getGenerationRecord(),
                 context.endpoint().getConfigurations().getOrigin(settings.shard()),
                 settings.member(),
                 settings.segmentBytes(),

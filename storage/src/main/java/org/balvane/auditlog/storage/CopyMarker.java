@@ -78,7 +78,7 @@ public final class CopyMarker {
             channel.force(true);
         }
         disk.publish(temporary, layout.getCopyMarker());
-        if (Files.exists(layout.getVoteFile())) {
+        if (Disk.exists(layout.getVoteFile())) {
             markVoteFile(hasBirthTimes);
         }
     }
@@ -98,7 +98,7 @@ public final class CopyMarker {
 
     /** Returns whether {@code file} has an intact record of another birth time than its own at {@code offset}. */
     private boolean isCopy(Path file, long offset) throws IOException {
-        if (!Files.exists(file)) {
+        if (!Disk.exists(file)) {
             return false;
         }
         FileTime birthTime = readBirthTime(file);

@@ -27,6 +27,10 @@ record DataLayout(Path directory) {
         return directory.resolve("copy-marker");
     }
 
+    Path getGenerationFile() {
+        return directory.resolve("generation");
+    }
+
     /** Exists from the operator's statement that the directory was restored until the vote file records the loss. */
     Path getRestoreRecord() {
         return directory.resolve("restored");

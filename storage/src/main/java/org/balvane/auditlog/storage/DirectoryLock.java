@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
@@ -37,7 +36,7 @@ final class DirectoryLock implements Closeable {
     /** A backup may omit the lock file and empty directories, and the node's account may not be the caller's. */
     static DirectoryLock acquireForOperator(DataLayout layout) throws IOException {
         AtomicFiles.createSharedDirectories(layout.getTemporaryDirectory());
-        if (!Files.exists(layout.getLockFile())) {
+        if (!Disk.exists(layout.getLockFile())) {
             AtomicFiles.write(layout.getLockFile(), "");
         }
         return acquire(layout);

@@ -115,11 +115,21 @@ public class Disk {
         return new ZeroFillingFile(path, openReadable(path));
     }
 
+    /** Unlike {@link Files#exists}, throws if the answer is unknown. */
+    public static boolean exists(Path path) throws IOException {
+        try {
+            path.getFileSystem().provider().checkAccess(path);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
     /** Creates {@code directory}, and returns an unused path in it: the name of {@code file}, numbered if it is taken. */
     final Path prepareUnusedPath(Path directory, Path file) throws IOException {
         createDirectories(directory);
         Path path = directory.resolve(file.getFileName());
-        for (int number = 1; Files.exists(path); number++) {
+        for (int number = 1; exists(path); number++) {
             path = directory.resolve(file.getFileName() + "." + number);
         }
         return path;

@@ -57,6 +57,7 @@ public final class LogStore implements Closeable {
 
     private final LogWriter logWriter;
     private final VoteWriter voteWriter;
+    private final DataGeneration generation;
     private final StoreHealth health;
     private final RetainedHeaders recoveredHeaders;
     private final RecentBlocks recentBlocks = new RecentBlocks();
@@ -78,12 +79,16 @@ public final class LogStore implements Closeable {
     /** The snapshot at the committed height; null if the segment has no committed block, or awaits the replay of its commits. */
     private @Nullable Supplier<Snapshot> committedSnapshot;
 
-    private LogStore(DirectoryLock lock, SegmentCatalog catalog, int member, long segmentBytes, StoreListener listener)
+    private LogStore(DirectoryLock lock, SegmentCatalog catalog, int member, long segmentBytes, StoreListener listener, DataGeneration generation)
             throws IOException {
         this.lock = lock;
+        this.generation = generation;
         this.catalog = catalog;
         this.segmentBytes = segmentBytes;
-        Recovery.Result result = new Recovery(catalog, member, listener).recover();
+        Recovery.Result result = new Recovery(catalog, member, listener, generation).recover();
+        if (result.state().intact()) {
+            generation.startVoting();
+        }
         recoveredState = result.state();
         recoveredHeaders = RetainedHeaderFile.recover(catalog.getDisk(), catalog.getLayout(), listener);
         segment = result.segment();
@@ -105,7 +110,7 @@ public final class LogStore implements Closeable {
             voteFile.close();
             throw e;
         }
-        voteWriter = new VoteWriter(voteFile, result.slot(), logWriter::getSyncedPosition, health);
+        voteWriter = new VoteWriter(voteFile, result.slot(), logWriter::getSyncedPosition, health, generation);
         maintenance = new HistoryMaintenance(catalog, segmentBytes, listener, this::requestSeal);
         history = new LogHistory(
                 new LocalSegments(catalog, logWriter, maintenance), recentBlocks, maintenance::getCodedHistory);
@@ -127,6 +132,18 @@ public final class LogStore implements Closeable {
         return open(new Disk(), directory, origin, member, segmentBytes, listener);
     }
 
+    /**
+     * Like {@link #open(Path, Origin, int, long, StoreListener)}, but a directory that is older than the one that the node last voted
+     * from is a lost disk too.
+     *
+     * @param generationRecord the node's file outside {@code directory} that identifies the latter
+     */
+    public static LogStore open(
+            Path directory, Path generationRecord, Origin origin, int member, long segmentBytes, StoreListener listener)
+            throws IOException {
+        return open(new Disk(), directory, generationRecord, origin, member, segmentBytes, listener);
+    }
+
     static void initialize(Disk disk, Path directory, Origin origin, int member) throws IOException {
         DataLayout layout = new DataLayout(directory);
         // An interrupted call leaves the temporary directory.
@@ -141,12 +158,18 @@ public final class LogStore implements Closeable {
     public static LogStore open(
             Disk disk, Path directory, Origin origin, int member, long segmentBytes, StoreListener listener)
             throws IOException {
+        return open(disk, directory, null, origin, member, segmentBytes, listener);
+    }
+
+    private static LogStore open(
+            Disk disk, Path directory, @Nullable Path generationRecord, Origin origin, int member, long segmentBytes, StoreListener listener)
+            throws IOException {
         FormatException.checkRange("segment size in bytes", segmentBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         DataLayout layout = new DataLayout(directory);
         disk.createDirectories(layout.getTemporaryDirectory());
         DirectoryLock lock = DirectoryLock.acquire(layout);
         try {
-            return new LogStore(lock, new SegmentCatalog(disk, layout, origin), member, segmentBytes, listener);
+            return new LogStore(lock, new SegmentCatalog(disk, layout, origin), member, segmentBytes, listener, new DataGeneration(disk, layout, origin.genesisHash(), generationRecord));
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -158,6 +181,11 @@ public final class LogStore implements Closeable {
         RecoveredState state = Objects.requireNonNull(recoveredState, "the recovered state was already taken");
         recoveredState = null;
         return state;
+    }
+
+    /** Makes a later start on a snapshot of the directory, taken before this call, a lost disk. Blocks on the disk. */
+    public void renewGeneration() throws IOException {
+        generation.renew();
     }
 
     /** Returns the retained headers that the directory held when it was opened. */

@@ -3,7 +3,6 @@ package org.balvane.auditlog.storage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -30,11 +29,13 @@ final class Recovery {
     private final DamagedFiles damagedFiles;
     private final int member;
     private final StoreListener listener;
+    private final DataGeneration generation;
     private boolean lostData;
 
     record Result(VoteSlot slot, OpenSegment segment, RecoveredState state) {}
 
-    Recovery(SegmentCatalog catalog, int member, StoreListener listener) {
+    Recovery(SegmentCatalog catalog, int member, StoreListener listener, DataGeneration generation) {
+        this.generation = generation;
         this.catalog = catalog;
         this.disk = catalog.getDisk();
         this.layout = catalog.getLayout();
@@ -73,11 +74,18 @@ final class Recovery {
         if (synced.offset() > 0 && openSegments.ceilingKey(synced.startHeight()) == null) {
             reportLoss(layout.getOpenSegment(synced.startHeight()) + " is missing");
         }
-        lostData |= Files.exists(layout.getRestoreRecord());
+        lostData |= Disk.exists(layout.getRestoreRecord());
+        if (generation.isOutdated() && slot.intact()) {
+            reportLoss(layout.directory() + " is older than the directory that this node last voted from");
+        }
         // A loss is recorded before its traces are removed, so that a crash during recovery cannot hide it.
         if (lostData) {
             slot = writeSlot(slot, synced);
             disk.delete(layout.getRestoreRecord());
+        }
+        if (generation.isOutdated()) {
+            disk.delete(layout.getRestartOrder());
+            generation.adoptRecord();
         }
         for (Path path : unreadable) {
             damagedFiles.moveFile(path);

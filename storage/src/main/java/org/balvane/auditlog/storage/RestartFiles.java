@@ -33,7 +33,7 @@ public final class RestartFiles {
 
     public @Nullable SignedConfiguration readOrder() throws IOException {
         Path file = layout.getRestartOrder();
-        return Files.exists(file)
+        return Disk.exists(file)
                 ? Decoder.decode(Bytes.fromBase64(Files.readString(file)), SignedConfiguration::readFrom)
                 : null;
     }
@@ -45,7 +45,7 @@ public final class RestartFiles {
     /** Fills an empty directory with the sealed {@code segments} of one shard. The node continues in the one that reaches furthest. */
     public void importSegments(List<SegmentFile> segments) throws IOException {
         try (DirectoryLock _ = DirectoryLock.acquireForOperator(layout)) {
-            if (!layout.listOpenSegments().isEmpty() || Files.exists(layout.getVoteFile())) {
+            if (!layout.listOpenSegments().isEmpty() || Disk.exists(layout.getVoteFile())) {
                 throw new FileSystemException(layout.directory().toString(), null, "holds a log; move it away first");
             }
             SegmentFile last = segments.stream()

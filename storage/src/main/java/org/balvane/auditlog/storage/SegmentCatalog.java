@@ -285,7 +285,7 @@ final class SegmentCatalog {
         Path target = layout.getSegment(range);
         Path temporaryIndex = writeIndex(start, index);
         disk.createDirectories(Disk.getParent(target));
-        if (Files.exists(target)) {
+        if (Disk.exists(target)) {
             new DamagedFiles(disk, layout).linkFile(target);
         }
         change(() -> {

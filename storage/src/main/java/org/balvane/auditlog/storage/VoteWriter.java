@@ -20,10 +20,12 @@ final class VoteWriter {
     private final VoteFile file;
     private final Supplier<LogPosition> syncedPosition;
     private final StoreHealth health;
+    private final DataGeneration generation;
     private final Thread thread;
     private VoteSlot slot;
 
-    VoteWriter(VoteFile file, VoteSlot slot, Supplier<LogPosition> syncedPosition, StoreHealth health) {
+    VoteWriter(VoteFile file, VoteSlot slot, Supplier<LogPosition> syncedPosition, StoreHealth health, DataGeneration generation) {
+        this.generation = generation;
         this.file = file;
         this.slot = slot;
         this.syncedPosition = syncedPosition;
@@ -51,6 +53,7 @@ final class VoteWriter {
                 if (health.hasFailed()) {
                     return;
                 } else if (request != null && request != STOP) {
+                    generation.startVoting();
                     slot = new VoteSlot(slot.origin(), slot.member(), true, position, request.voteState());
                     file.write(slot);
                     health.acknowledge(request.onDurable());

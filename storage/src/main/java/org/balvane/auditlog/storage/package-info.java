@@ -9,6 +9,9 @@
  * and a reboot, remount, rename or {@code chown} does not. The node replaces it at its start, at its stop and every 5
  * s. {@code votes} ends with such a record of its own.
  *
+ * <p>{@code generation} holds the genesis hash, a growing {@code i64} and their CRC-32C. So does the node's file in
+ * {@code generations/} beside the genesis file, which is written second.
+ *
  * <h2>Start-up and recovery</h2>
  *
  * <p>An ordinary start reads the vote file and the open segment, and no sealed segment. Every write of the vote file

@@ -241,6 +241,7 @@ public final class RecoveryCommand {
         };
         return LogStore.open(
                 node.getDataDirectory(),
+                settings.resolveGenerationRecord(node.settingsFile),
                 chain.getOrigin(settings.shard()),
                 settings.member(),
                 settings.segmentBytes(),

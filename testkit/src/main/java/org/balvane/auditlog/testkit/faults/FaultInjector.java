@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.faults;
 
+import org.balvane.auditlog.node.NodeSettings;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,6 +112,15 @@ public final class FaultInjector {
     public void replaceData(MemberSet members, Change<DataFiles> change) throws IOException, InterruptedException {
         kill(members);
         state.setFault(FaultKind.RECOVERING, members, true, () -> changeFiles(members, change));
+    }
+
+    /** Rolls the nodes back as an image of the whole machine does, which they cannot detect. */
+    public void restoreBackups(MemberSet members) throws IOException, InterruptedException {
+        replaceData(members, DataFiles::restoreBackup);
+        for (NodeId node : getNodes(members)) {
+            Path settingsFile = cluster.getDirectory().getMember(node.member()).getNodeSettingsFile(node.shard());
+            Files.deleteIfExists(NodeSettings.read(settingsFile).resolveGenerationRecord(settingsFile));
+        }
     }
 
     public void cutPower(MemberSet members) throws IOException, InterruptedException {

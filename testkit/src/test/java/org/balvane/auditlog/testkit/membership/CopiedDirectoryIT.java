@@ -54,6 +54,12 @@ final class CopiedDirectoryIT {
             assertThat(cluster.waitUntilReady(nodes, Duration.ofMinutes(1))).isEmpty();
             assertThat(Auditlog.runSuccessfully("read", "--client", client, "--shard", 0))
                     .contains("\"entry\":\"ZXZlbnQ=\"");
+
+            cluster.stop(nodes.subList(0, 1));
+            runShell(moved, "rm -r data && mv original data");
+            cluster.start(nodes.subList(0, 1));
+            assertThat(cluster.waitUntilReady(nodes, Duration.ofMinutes(1))).isEmpty();
+            assertThat(moved.getLogFile(0)).content().contains("is older than the directory that this node last voted");
         }
     }
 

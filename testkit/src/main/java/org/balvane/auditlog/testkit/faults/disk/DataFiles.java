@@ -28,7 +28,7 @@ public record DataFiles(Path directory, Path backupDirectory) {
         runProgram("cp", "-a", directory, backupDirectory);
     }
 
-    /** Rolls the directory back as a block-level image does, which the node cannot detect. */
+    /** Rolls the directory back as a block-level image does. */
     public void restoreBackup() throws IOException {
         wipe();
         runProgram("cp", "-aT", backupDirectory, directory);

@@ -176,8 +176,11 @@ public final class MemberRunner {
             case RESTORE, WIPE -> {
                 killNodes();
                 pruner.stop();
-                injector.replaceData(
-                        self, step.action() == Step.Action.WIPE ? DataFiles::wipe : DataFiles::restoreBackup);
+                if (step.action() == Step.Action.WIPE) {
+                    injector.replaceData(self, DataFiles::wipe);
+                } else {
+                    injector.restoreBackups(self);
+                }
                 injector.changeFiles(self, DataFiles::syncFileSystem);
             }
             case LIE ->
