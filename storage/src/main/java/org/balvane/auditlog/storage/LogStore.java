@@ -79,7 +79,13 @@ public final class LogStore implements Closeable {
     /** The snapshot at the committed height; null if the segment has no committed block, or awaits the replay of its commits. */
     private @Nullable Supplier<Snapshot> committedSnapshot;
 
-    private LogStore(DirectoryLock lock, SegmentCatalog catalog, int member, long segmentBytes, StoreListener listener, DataGeneration generation)
+    private LogStore(
+            DirectoryLock lock,
+            SegmentCatalog catalog,
+            int member,
+            long segmentBytes,
+            StoreListener listener,
+            DataGeneration generation)
             throws IOException {
         this.lock = lock;
         this.generation = generation;
@@ -162,14 +168,26 @@ public final class LogStore implements Closeable {
     }
 
     private static LogStore open(
-            Disk disk, Path directory, @Nullable Path generationRecord, Origin origin, int member, long segmentBytes, StoreListener listener)
+            Disk disk,
+            Path directory,
+            @Nullable Path generationRecord,
+            Origin origin,
+            int member,
+            long segmentBytes,
+            StoreListener listener)
             throws IOException {
         FormatException.checkRange("segment size in bytes", segmentBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         DataLayout layout = new DataLayout(directory);
         disk.createDirectories(layout.getTemporaryDirectory());
         DirectoryLock lock = DirectoryLock.acquire(layout);
         try {
-            return new LogStore(lock, new SegmentCatalog(disk, layout, origin), member, segmentBytes, listener, new DataGeneration(disk, layout, origin.genesisHash(), generationRecord));
+            return new LogStore(
+                    lock,
+                    new SegmentCatalog(disk, layout, origin),
+                    member,
+                    segmentBytes,
+                    listener,
+                    new DataGeneration(disk, layout, origin.genesisHash(), generationRecord));
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;

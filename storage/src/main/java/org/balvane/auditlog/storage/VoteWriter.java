@@ -24,7 +24,12 @@ final class VoteWriter {
     private final Thread thread;
     private VoteSlot slot;
 
-    VoteWriter(VoteFile file, VoteSlot slot, Supplier<LogPosition> syncedPosition, StoreHealth health, DataGeneration generation) {
+    VoteWriter(
+            VoteFile file,
+            VoteSlot slot,
+            Supplier<LogPosition> syncedPosition,
+            StoreHealth health,
+            DataGeneration generation) {
         this.generation = generation;
         this.file = file;
         this.slot = slot;

@@ -1,8 +1,7 @@
 package org.balvane.auditlog.testkit.faults;
 
-import org.balvane.auditlog.node.NodeSettings;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.testkit.faults.disk.DataFiles;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;
 import org.balvane.auditlog.testkit.liar.Conspiracy;

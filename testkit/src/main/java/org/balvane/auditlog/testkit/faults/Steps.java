@@ -67,8 +67,7 @@ final class Steps {
             }
 
             case "back-up" -> parseFault((testbed, members) -> testbed.injector.backUp(members));
-            case "restore" ->
-                parseFault((testbed, members) -> testbed.injector.restoreBackups(members));
+            case "restore" -> parseFault((testbed, members) -> testbed.injector.restoreBackups(members));
             case "wipe" -> parseFault((testbed, members) -> testbed.injector.replaceData(members, DataFiles::wipe));
             case "tear-tail" -> parseFault(DiskFaults::tearTails);
             case "flip-bit" ->
