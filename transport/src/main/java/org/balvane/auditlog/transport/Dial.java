@@ -1,11 +1,5 @@
 package org.balvane.auditlog.transport;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,9 +18,6 @@ import org.balvane.auditlog.transport.tls.Identity;
 final class Dial {
     /** How long one address is tried alone before the next one is tried too. */
     private static final int ADDRESS_DELAY_MILLIS = 250;
-
-    /** TCP's own backoff would delay the attempt long after a partition has healed, so callers start a new one. */
-    private static final int NETWORK_TIMEOUT_MILLIS = 1000;
 
     private final Endpoint endpoint;
     private final Identity.Node target;
@@ -82,20 +73,11 @@ final class Dial {
             endpoint.getEventLoop().schedule(this::tryNextAddress, ADDRESS_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
         // TLS is added once TCP is connected, so that polling a node that is down costs only a system call.
-        new Bootstrap()
-                .group(endpoint.getEventLoop())
-                .channelFactory((ChannelFactory<Channel>) Sockets::createChannel)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, NETWORK_TIMEOUT_MILLIS)
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(socketAddress)
-                .addListener((ChannelFutureListener) future -> {
-                    if (future.isSuccess()) {
-                        Sockets.setAcknowledgementTimeout(future.channel(), 2 * NETWORK_TIMEOUT_MILLIS);
-                        endpoint.addConnection(future.channel(), true, new AddressHandshake());
-                    } else {
-                        recordAddressFailure(future.cause());
-                    }
-                });
+        endpoint.getConnector()
+                .connect(
+                        socketAddress,
+                        channel -> endpoint.addConnection(channel, true, new AddressHandshake()),
+                        this::recordAddressFailure);
     }
 
     private void recordAddressFailure(Throwable cause) {

@@ -49,6 +49,7 @@ public final class Endpoint implements AutoCloseable {
     private final List<Runnable> closeListeners = new CopyOnWriteArrayList<>();
     private final ReassemblyBudget nodeBudget = new ReassemblyBudget(NODE_REASSEMBLY_BYTES);
     private final LoopBudget loopBudget;
+    private final Connector connector;
     private final Future<?> ticker;
     private final int timerScale;
     private long tickCount;
@@ -78,6 +79,7 @@ public final class Endpoint implements AutoCloseable {
             throws IOException {
         this.timerScale = timerScale;
         this.eventLoop = eventLoop;
+        this.connector = new Connector(eventLoop);
         this.configurations = configurations;
         this.bootId = bootId;
         this.activeEpoch = configurations.getEpoch();
@@ -283,6 +285,10 @@ public final class Endpoint implements AutoCloseable {
         }
     }
 
+    Connector getConnector() {
+        return connector;
+    }
+
     ReassemblyBudget getNodeBudget() {
         return nodeBudget;
     }
@@ -308,6 +314,7 @@ public final class Endpoint implements AutoCloseable {
 
     private void closeSockets() {
         closeListeners.forEach(Runnable::run);
+        connector.close();
         forEachConnection(connection -> connection.close("the endpoint is closed"));
     }
 

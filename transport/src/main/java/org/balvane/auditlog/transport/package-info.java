@@ -51,7 +51,8 @@
  *
  * <p>Two nodes of a shard share a control and a bulk connection, and a member's nodes in two shards share one sibling
  * connection. The lower member or shard number dials, every 0.5 s while refused and every 1 s while unanswered. The
- * higher one dials too, every 3 s without a live connection, since the lower may know only an old address.
+ * higher one dials too, every 3 s without a live connection, since the lower may know only an old address. Once an
+ * address has answered after more than 0.5 s, the next attempt waits twice that round trip, up to 7 s.
  *
  * <p>A node authenticates its peers by the epoch that it has activated in its own shard, although
  * {@code configurations.json} may hold a later one. It accepts a member of the newest epoch too, once that member's
