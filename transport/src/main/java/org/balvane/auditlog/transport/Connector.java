@@ -40,12 +40,14 @@ final class Connector {
     private final Map<InetSocketAddress, Channel> measuringChannels = new HashMap<>();
 
     Connector(EventLoop eventLoop) {
-        this(eventLoop, address -> new Bootstrap()
-                .group(eventLoop)
-                .channelFactory((ChannelFactory<Channel>) Sockets::createChannel)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS + MIN_TIMEOUT_MILLIS)
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(address));
+        this(
+                eventLoop,
+                address -> new Bootstrap()
+                        .group(eventLoop)
+                        .channelFactory((ChannelFactory<Channel>) Sockets::createChannel)
+                        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS + MIN_TIMEOUT_MILLIS)
+                        .handler(new ChannelInboundHandlerAdapter())
+                        .connect(address));
     }
 
     Connector(EventLoop eventLoop, Function<InetSocketAddress, ChannelFuture> socketOpener) {
@@ -76,7 +78,9 @@ final class Connector {
         attempt.addListener(_ -> {
             timer.cancel(false);
             if (attempt.isSuccess()) {
-                recordRoundTrip(address, TimeUnit.NANOSECONDS.toMillis(eventLoop.ticker().nanoTime() - startNanos));
+                recordRoundTrip(
+                        address,
+                        TimeUnit.NANOSECONDS.toMillis(eventLoop.ticker().nanoTime() - startNanos));
             }
             if (isReported.get()) {
                 measuringChannels.remove(address, channel);
