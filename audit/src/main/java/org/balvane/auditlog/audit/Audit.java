@@ -1,5 +1,6 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.ledger.LedgerState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -152,6 +153,15 @@ public final class Audit implements Closeable {
             throw new VerificationException(file.path() + " does not hold " + file.range() + " of shard " + shard);
         }
         return new VerifiedSegment(valid.end().getHeader(), valid.end().getConfigurations(), valid.checkpointDigests());
+    }
+
+    /** Verifies a sealed or open segment by itself, and returns the state after it, or null if the file has been deleted. */
+    public static @Nullable LedgerState readEndState(ConfigurationChain genesis, SegmentFile file) throws VerificationException {
+        return switch (SegmentVerifier.verify(genesis, file, false)) {
+            case SegmentResult.Valid valid -> valid.end();
+            case SegmentResult.Vanished _ -> null;
+            case SegmentResult.Invalid(Finding finding) -> throw new VerificationException(finding.toString());
+        };
     }
 
     @Override

@@ -153,7 +153,10 @@ final class Custodian {
     }
 
     private void voteForExpiry(LedgerState state) throws IOException, InterruptedException {
-        RangeDescriptor range = expiryPlanner.findLastExpirable(state);
+        BindingPolicies policies = new BindingPolicies(state.getConfigurations(), state.getConfigurations().getEpoch());
+        policies.addSuccessors(state);
+        policies.addSuccessors(host.getConfigurations());
+        RangeDescriptor range = expiryPlanner.findLastExpirable(state, policies);
         if (range != null) {
             Committee committee = getCommittee(state);
             int epoch = committee.getEpoch();
@@ -170,7 +173,7 @@ final class Custodian {
      * it expires, since rebuilt ones begin only at its first checkpoint.
      */
     private void deleteFullCopies(RangeSeries known) throws IOException {
-        RangeDescriptor first = store.getFirstRange();
+        RangeDescriptor first = store.getCatalog().getFirstRange();
         if (!keepsFullCopies && known.getCount() > 1) {
             long keptHeight = first != null
                             && first.firstHeight() > 1

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.custody;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -42,6 +43,8 @@ final class CustodyCatalog {
     private final Path path;
     private final AtomicLong firstDamagedRow = new AtomicLong(Long.MAX_VALUE);
     private volatile RangeSeries series = RangeSeries.EMPTY;
+    /** It is set before {@link #series} counts it. */
+    private volatile @Nullable RangeDescriptor firstRange;
 
     private volatile LruCache<Long, Custody> searchedRows = new LruCache<>(CACHED_ROW_COUNT);
 
@@ -56,6 +59,12 @@ final class CustodyCatalog {
 
     RangeSeries getSeries() {
         return series;
+    }
+
+    /** Returns range 0, or null if no range is known. */
+    @Nullable
+    RangeDescriptor getFirstRange() {
+        return firstRange;
     }
 
     /** Throws {@link FormatException} if the row is damaged, as do the other reads. */
@@ -116,6 +125,9 @@ final class CustodyCatalog {
             disk.sync(channel);
         }
         disk.syncDirectory(directory);
+        if (series.getCount() == 0 && !statements.isEmpty()) {
+            firstRange = statements.getFirst().range();
+        }
         series = extended;
     }
 
@@ -132,6 +144,9 @@ final class CustodyCatalog {
         for (long count = maxCount; ; count = Math.min(count - 1, firstDamagedRow.get())) {
             firstDamagedRow.set(Long.MAX_VALUE);
             try {
+                if (count > 0) {
+                    firstRange = read(0).range();
+                }
                 series = readSeries(count);
                 searchedRows = new LruCache<>(CACHED_ROW_COUNT);
                 return;

@@ -11,7 +11,7 @@ import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.LogHistory;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the ranges whose retention has certainly ended. It is stricter than the ledger, which compares only log times. */
+/** Finds the ranges whose retention has certainly ended. It is stricter than the ledger, which compares only log times and knows only the active policy. */
 record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
     /** An entry is saved before the log time of this many windows later. */
     private static final int UPPER_BOUND_WINDOW_COUNT = 2;
@@ -24,10 +24,10 @@ record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
      * at most half of what is due, so that members whose log times differ propose the same.
      */
     @Nullable
-    RangeDescriptor findLastExpirable(LedgerState state) throws IOException {
-        RetentionPolicy policy = RetentionPolicy.find(state.getConfigurations().getNewest());
+    RangeDescriptor findLastExpirable(LedgerState state, BindingPolicies policies) throws IOException {
+        RetentionPolicy policy = policies.findStrictest();
         Long retentionMillis = policy == null ? null : policy.retentionMillis();
-        if (policy == null || retentionMillis == null) {
+        if (policy == null || retentionMillis == null || !policies.allowRangeExpiry()) {
             return null;
         }
         LedgerSummary now = state.getHeader().summary();

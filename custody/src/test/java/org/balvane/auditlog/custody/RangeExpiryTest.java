@@ -1,5 +1,12 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ConfigurationExtension;
+import org.balvane.auditlog.format.Configuration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +112,30 @@ class RangeExpiryTest {
     }
 
     @Test
+    void aHoldAppliesWhileItsConfigurationIsPending() throws Exception {
+        setSettings(Map.of("retention_millis", 1000L));
+        chain.appendRecords(List.of(new PendingConfiguration(signMemberChange(Map.of("retention_millis", 1000L, "hold_case", 0L)))));
+        shard.certifyAll();
+        assertThat(getExpired().rangeCount()).isZero();
+    }
+
+    @Test
+    void aShorterRetentionDoesNotApplyWhileItsConfigurationIsPending() throws Exception {
+        setSettings(Map.of("retention_millis", 1_000_000L));
+        chain.appendRecords(List.of(new PendingConfiguration(signMemberChange(Map.of("retention_millis", 1000L)))));
+        shard.certifyAll();
+        assertThat(getExpired().rangeCount()).isZero();
+    }
+
+    @Test
+    void aSuccessorThatTheShardHasNotLoggedStopsTheExpiry() throws Exception {
+        setSettings(Map.of("retention_millis", 1000L));
+        shard.knownConfigurations = chain.getState().getConfigurations().extend(chain.signSettings(Map.of()));
+        shard.certifyAll();
+        assertThat(getExpired().rangeCount()).isZero();
+    }
+
+    @Test
     void fewerThanAQuorumExpireNothing() throws Exception {
         shard.stopNode(2);
         shard.stopNode(3);
@@ -203,6 +234,14 @@ class RangeExpiryTest {
         Map<String, Long> settings = new HashMap<>(new HistoryPolicy(4000, 100_000).toSettings());
         settings.putAll(retention);
         chain.appendRecords(List.<ControlRecord>of(chain.signSettings(settings)));
+    }
+
+    private SignedConfiguration signMemberChange(Map<String, Long> settings) {
+        Configuration next = chain.signMemberChange(1, MemberSet.EMPTY).configuration();
+        Configuration changed = new Configuration(next.epoch(), next.previousHash(), next.shardCount(), next.members(), next.auditors(), next.revokedClients(), ConfigurationExtension.ofSettings(settings));
+        Map<Integer, Signature> signatures = new HashMap<>();
+        chain.getVoters().forEach(member -> signatures.put(member, shard.cluster.adminKeys.get(member).sign(changed.getSignedMessage())));
+        return new SignedConfiguration(changed, MemberSignatures.of(signatures));
     }
 
     private void assertKeptHistoryReadsBack(int member) throws Exception {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import org.jspecify.annotations.Nullable;
+import org.balvane.auditlog.format.ConfigurationChain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
@@ -48,6 +50,9 @@ final class TestShard implements Closeable {
     boolean hasStores;
 
     DiskFactory disks = (_, _) -> new Disk();
+    /** What the nodes know from other shards, or null if that is the shard's own chain. */
+    @Nullable
+    ConfigurationChain knownConfigurations;
 
     private final List<Custody> certifiedStatements = new ArrayList<>();
     private final Path directory;

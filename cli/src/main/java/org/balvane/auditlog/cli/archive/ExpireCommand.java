@@ -70,6 +70,8 @@ public final class ExpireCommand implements Callable<Integer> {
     private boolean delete;
 
     private final List<CommandException> failures = new ArrayList<>();
+    /** Read only once a segment is due, since that needs the newest segments. */
+    private @Nullable PolicySources policySources;
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
@@ -103,7 +105,7 @@ public final class ExpireCommand implements Callable<Integer> {
                         .index();
         CertifiedHeader last = findLastExpiredBlock(source, firstKeptIndex);
         if (last != null) {
-            checkPolicy(source, last.header());
+            checkPolicy(archive, source, last.header());
             checkCoded(source, last.header());
         }
         // The segments of an earlier record may be gone, so it supplies the checkpoint to sign again.
@@ -141,7 +143,7 @@ public final class ExpireCommand implements Callable<Integer> {
         if (!archive.readListing(expiry.header().origin().shard())
                 .listExpiredKeys(expiry)
                 .isEmpty()) {
-            checkPolicy(source, expiry.header());
+            checkPolicy(archive, source, expiry.header());
         }
         if (delete) {
             return deleteExpiredFiles(archive, source, expiry);
@@ -153,10 +155,13 @@ public final class ExpireCommand implements Callable<Integer> {
                 : describeDeletion(archive, source, expiry);
     }
 
-    /** Refuses to delete the blocks up to {@code last} if the policy at the end of the archive keeps one. */
-    private static void checkPolicy(ArchivedShard source, BlockHeader last)
+    /** Refuses to delete the blocks up to {@code last} if the policy at the end of the archive, or any later one, keeps one. */
+    private void checkPolicy(VerifiedArchive archive, ArchivedShard source, BlockHeader last)
             throws IOException, VerificationException, InterruptedException {
-        RetentionPolicy policy = RetentionPolicy.find(source.getConfigurations().getNewest());
+        if (policySources == null) {
+            policySources = new PolicySources(archive, member.getDirectory());
+        }
+        RetentionPolicy policy = policySources.findStrictest(source);
         if (policy == null) {
             return;
         }
@@ -166,7 +171,7 @@ public final class ExpireCommand implements Callable<Integer> {
                 || last.treeSize() > source.findRangeStart(cutoffMillis).index()) {
             throw new FormatException("the retention policy keeps the entries of shard "
                     + last.origin().shard() + " from " + Instant.ofEpochMilli(cutoffMillis)
-                    + " on; give an earlier cutoff");
+                    + " on; give an earlier cutoff, or run 'auditlog archive' again once a later policy is active");
         }
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.archive;
 
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.format.json.GenesisFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -38,6 +40,43 @@ final class RetentionPolicyIT extends OfflineTestBase {
         deleteWithRecord(indexes.get(5), chain.getState().getConfigurations());
         assertThat(runOffline("verify log", archive).expectExitCode(1).errors()).contains("forbidden deletion");
         assertThat(runGoVerifier("log", archive)).contains("does not allow the expiry");
+    }
+
+    @Test
+    void aShorterRetentionAppliesOnlyOnceTheArchiveShowsItActive() throws Exception {
+        List<Long> indexes = archiveLog(Map.of("retention_millis", 1_000_000L));
+        GenesisFile.write(
+                genesis,
+                chain.getState().getConfigurations().extend(chain.signSettings(Map.of("retention_millis", 1000L))));
+        assertThat(runExpire(indexes.get(1)).expectExitCode(2).errors()).contains("the retention policy keeps");
+    }
+
+    @Test
+    void aHoldAppliesThatOnlyAnotherShardHasLogged() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        TestChain other = new TestChain(cluster, 1);
+        other.appendRecords(List.of(other.signSettings(Map.of("hold_case", 0L))));
+        runOnArchive("archive", writeLog("other", appendBlocks(other, 12))).expectExitCode(0);
+        assertThat(runExpire(indexes.get(1)).expectExitCode(2).errors()).contains("the retention policy keeps");
+    }
+
+    @Test
+    void aHoldAppliesThatOnlyTheOpenSegmentOfTheMembersNodeHas() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        chain.appendRecords(List.of(chain.signSettings(Map.of("hold_case", 0L))));
+        MemberDirectory member = new MemberDirectory(root.resolve("member"));
+        Files.createDirectories(member.getNodeDirectory(0));
+        Files.writeString(member.getNodeSettingsFile(0), """
+                version = 1
+                member = 0
+                shard = 0
+                genesis_file = "genesis.json"
+                signing_key_directory = "keys"
+                tls_file = "node.pem"
+                http_port = 1
+                """);
+        writeOneSegment("member/shards/0/data", chain);
+        assertThat(runExpire(indexes.get(1)).expectExitCode(2).errors()).contains("the retention policy keeps");
     }
 
     @Test
