@@ -45,7 +45,7 @@ final class CodedRanges implements CodedHistory {
 
     @Override
     public long getFirstHeight() {
-        RangeDescriptor first = store.getFirstRange();
+        RangeDescriptor first = store.getCatalog().getFirstRange();
         return Math.max(first == null ? 1 : first.firstHeight(), getExpiredHeight() + 1);
     }
 
@@ -90,6 +90,12 @@ final class CodedRanges implements CodedHistory {
             throw new HistoryUnavailableException(
                     HistoryUnavailableException.Reason.DAMAGED, "cannot read the coded height " + height + ": " + e);
         }
+    }
+
+    @Override
+    public LedgerStart readLedgerStart(long height) throws IOException {
+        RangeStart start = content.readStart(store.getCatalog().findByHeight(findCeilingHeight(height)));
+        return new LedgerStart(start.parent(), start.frontier(), start.state());
     }
 
     private static SegmentRange toSegmentRange(RangeDescriptor range) {

@@ -45,7 +45,7 @@ public final class RangeStore {
     private final NavigableMap<Long, RangeDescriptor> suspects = new ConcurrentSkipListMap<>();
 
     private volatile LruCache<Custody, RangeFile> files = new LruCache<>(CACHED_FILE_COUNT);
-    private volatile @Nullable RangeDescriptor firstRange;
+    
     private volatile @Nullable RangeDescriptor lastHeld;
     private volatile @Nullable RangeFile pending;
     private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
@@ -176,17 +176,10 @@ public final class RangeStore {
         return suspects.size() < MAX_SUSPECT_COUNT && suspects.putIfAbsent(range.number(), range) == null;
     }
 
-    /** Returns range 0 once it is held, or null. */
-    @Nullable
-    RangeDescriptor getFirstRange() {
-        return firstRange;
-    }
+    
 
     /** Extends the held prefix up to {@code range}. */
-    void markHeld(RangeDescriptor range) throws IOException {
-        if (firstRange == null) {
-            firstRange = catalog.read(0).range();
-        }
+    void markHeld(RangeDescriptor range) {
         lastHeld = range;
     }
 

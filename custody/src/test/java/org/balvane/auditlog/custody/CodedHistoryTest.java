@@ -70,6 +70,19 @@ class CodedHistoryTest {
     }
 
     @Test
+    void aPrunedSegmentIsReadFromItsCodedRanges() throws Exception {
+        shard.startNode(6, true);
+        codeHistory();
+        DataDirectory data = DataDirectory.open(shard.getDirectory(6));
+        data.prune(Objects.requireNonNull(data.listSealedSegments().getFirst().range()), "archive");
+
+        assertThat(shard.getNode(6).log.getHistory().isOnlyCoded(1)).isTrue();
+        shard.startNode(6, true);
+        shard.runNodes();
+        assertBlocksReadBack(6);
+    }
+
+    @Test
     void everyQueryHasTheSameAnswerAfterTheFullCopyIsDeleted() throws Exception {
         shard.startNode(6, true);
         codeHistory();

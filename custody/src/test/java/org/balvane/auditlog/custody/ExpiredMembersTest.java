@@ -1,5 +1,6 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +75,9 @@ class ExpiredMembersTest {
             wiped.runStep();
         }
         shard.assertBlocksReadBack(3, firstHeight, shard.getCoded().lastHeight());
+        wiped.log.getMaintenance().findGaps();
+        assertThat(wiped.log.getMaintenance().listMissingRanges())
+                .contains(new HistoryMaintenance.MissingRange(1, firstHeight - 1, true));
         assertThat(new CodedDirectory(shard.getDirectory(3))
                         .verifyHeaders(shard.chain.getState().getConfigurations(), 0, LogPeriod.ALL))
                 .isEqualTo(new CodedDirectory.Verdict(

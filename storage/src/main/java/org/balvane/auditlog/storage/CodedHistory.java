@@ -1,5 +1,12 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.BlockHeader;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.ArrayList;
+import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.format.LogSpan;
 
@@ -37,7 +44,65 @@ public interface CodedHistory {
         }
     };
 
-    /** Returns a height below which no range is held. It is above 1 after an expiry by the quorum or by many members. Does not block. */
+    /** What the coded history has of a height. */
+    enum State {
+        /** A quorum has expired it. */
+        EXPIRED,
+        /** It lies before the first certified range or after the last, so only full copies have it. */
+        UNCODED,
+        /** A disaster recovery could not rebuild its range. */
+        LOST,
+        /** Its range is certified, and this node has no fragment of it yet. */
+        CERTIFIED,
+        HELD
+    }
+
+    /** Consecutive heights of one state. */
+    record Interval(long firstHeight, long lastHeight, State state) {}
+
+    /** The ledger before the first block of a range. */
+    record LedgerStart(BlockHeader parent, MerkleFrontier frontier, Bytes contents) {}
+
+    /** Divides the heights from {@code firstHeight} to {@code lastHeight}, inclusive, by their states. Does not block. */
+    default List<Interval> listIntervals(long firstHeight, long lastHeight) {
+        // The upper bounds are read first, so that the lower bounds are at least as new.
+        long heldHeight = getHeldHeight();
+        long certifiedHeight = getCertifiedHeight();
+        long startHeight = getFirstHeight() - 1;
+        long expiredHeight = getExpiredHeight();
+        List<LogSpan> lostSpans = listLostSpans();
+        NavigableSet<Long> ends =
+                new TreeSet<>(List.of(expiredHeight, startHeight, heldHeight, certifiedHeight, lastHeight));
+        lostSpans.forEach(span -> ends.addAll(List.of(span.firstHeight() - 1, span.lastHeight())));
+        List<Interval> intervals = new ArrayList<>();
+        for (long end : ends.headSet(lastHeight, true).stream().filter(height -> height >= firstHeight).toList()) {
+            State state;
+            if (end <= expiredHeight) {
+                state = State.EXPIRED;
+            } else if (end <= startHeight || end > certifiedHeight) {
+                state = State.UNCODED;
+            } else if (lostSpans.stream().anyMatch(span -> span.containsHeight(end))) {
+                state = State.LOST;
+            } else {
+                state = end <= heldHeight ? State.HELD : State.CERTIFIED;
+            }
+            intervals.add(new Interval(intervals.isEmpty() ? firstHeight : intervals.getLast().lastHeight() + 1, end, state));
+        }
+        return intervals;
+    }
+
+    /** Returns whether each of the heights has one of {@code states}. Does not block. */
+    default boolean hasOnlyStates(long firstHeight, long lastHeight, State... states) {
+        return listIntervals(firstHeight, lastHeight).stream()
+                .allMatch(interval -> List.of(states).contains(interval.state()));
+    }
+
+    /** Reads the start of the held range that {@link #query} selects. It waits for peers. */
+    default LedgerStart readLedgerStart(long height) throws IOException {
+        throw new IllegalArgumentException("height is " + height + "; no height is coded");
+    }
+
+    /** Returns a height below which no range is certified. It is above 1 after an expiry by the quorum or by many members. Does not block. */
     default long getFirstHeight() {
         return getExpiredHeight() + 1;
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.storage.CodedHistory.State;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileStore;
@@ -97,20 +98,29 @@ public final class HistoryMaintenance {
     public List<MissingRange> listMissingRanges() {
         Survey current = survey;
         List<MissingRange> ranges = new ArrayList<>();
-        long heldHeight = Math.max(coded.getExpiredHeight(), keepsFullCopies ? 0 : coded.getHeldHeight());
-        for (MissingRange gap : current.gaps()) {
-            if (gap.lastHeight() > heldHeight) {
-                ranges.add(new MissingRange(Math.max(gap.firstHeight(), heldHeight + 1), gap.lastHeight(), true));
-            }
-        }
-        long unsurveyedHeight = snapshotHeight;
-        if (unsurveyedHeight > Math.max(current.endHeight(), heldHeight)) {
-            ranges.add(new MissingRange(current.endHeight() + 1, unsurveyedHeight, false));
-        }
+        current.gaps().forEach(gap -> ranges.addAll(listLackingParts(gap)));
+        ranges.addAll(listLackingParts(new MissingRange(current.endHeight() + 1, snapshotHeight, false)));
         Stream.concat(suspects.values().stream(), coded.listDamagedRanges().stream())
                 .forEach(range -> ranges.add(new MissingRange(range.firstHeight(), range.lastHeight(), false)));
         ranges.sort(Comparator.comparingLong(MissingRange::firstHeight));
         return ranges;
+    }
+
+    /** Returns the parts of {@code gap} for which the coded history is no substitute. */
+    private List<MissingRange> listLackingParts(MissingRange gap) {
+        List<MissingRange> parts = new ArrayList<>();
+        for (CodedHistory.Interval interval : coded.listIntervals(gap.firstHeight(), gap.lastHeight())) {
+            if (needsSegment(interval.state()) || interval.state() == State.CERTIFIED) {
+                boolean isAdjacent = !parts.isEmpty() && parts.getLast().lastHeight() + 1 == interval.firstHeight();
+                long firstHeight = isAdjacent ? parts.removeLast().firstHeight() : interval.firstHeight();
+                parts.add(new MissingRange(firstHeight, interval.lastHeight(), gap.isAbsent()));
+            }
+        }
+        return parts;
+    }
+
+    private boolean needsSegment(State state) {
+        return state == State.UNCODED || (keepsFullCopies && state != State.EXPIRED);
     }
 
     /**
@@ -181,20 +191,39 @@ public final class HistoryMaintenance {
                     .orElse(null);
             if (segment == null) {
                 survey = new Survey(height - 1, ranges);
-                long unneededHeight = keepsFullCopies ? coded.getExpiredHeight() : coded.getCertifiedHeight();
-                gaps.removeIf(gap -> gap.last().header().height() <= unneededHeight);
                 return gaps;
             }
-            if (segment.range().firstHeight() > height) {
-                ranges.add(new MissingRange(height, segment.range().firstHeight() - 1, true));
+            long lastHeight = findLastFetchableHeight(height, segment.range().firstHeight() - 1);
+            if (lastHeight >= height) {
+                ranges.add(new MissingRange(height, lastHeight, true));
                 try {
-                    gaps.add(new Gap(
-                            height, Objects.requireNonNull(openIndex(segment).start())));
+                    Gap gap = new Gap(height, Objects.requireNonNull(openIndex(segment).start()));
+                    if (coded.listIntervals(height, lastHeight).stream().anyMatch(interval -> needsSegment(interval.state()))) {
+                        gaps.add(gap);
+                    }
                 } catch (IOException | FormatException | IndexFile.DamagedIndexException e) {
                     reportDamage(segment.range(), e.toString());
                 }
             }
             next = segment.range().lastHeight() + 1;
+        }
+    }
+
+    /** A segment starts at a checkpoint, so none can be rebuilt from the start of the coded history up to its first one. */
+    private long findLastFetchableHeight(long gapFirstHeight, long gapEndHeight) {
+        long firstHeight = coded.getFirstHeight();
+        if (!keepsFullCopies
+                || firstHeight == 1
+                || gapFirstHeight > firstHeight
+ || gapEndHeight < firstHeight
+                || !coded.hasOnlyStates(firstHeight, gapEndHeight, State.HELD)) {
+            return gapEndHeight;
+        }
+        try {
+            return gapEndHeight <= readCodedCheckpoint(firstHeight).header().height() ? firstHeight - 1 : gapEndHeight;
+        } catch (HistoryUnavailableException _) {
+            // The gap counts as missing, and the failed attempt to fill it repeats the survey.
+            return gapEndHeight;
         }
     }
 
@@ -310,18 +339,19 @@ public final class HistoryMaintenance {
         }
         salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
             List<SegmentRange> ranges = new ArrayList<>();
-            boolean startsBeforeRanges = coded.getExpiredHeight() == 0
-                    && Math.max(firstHeight, catalog.getExpiredHeight() + 1) < coded.getFirstHeight();
-            long coveredHeight = Math.max(
-                    catalog.getExpiredHeight(),
-                    startsBeforeRanges || isLost(firstHeight, lastHeight) ? 0 : coded.getHeldHeight());
-            for (long height = Math.max(firstHeight, coveredHeight + 1); height <= lastHeight; ) {
-                SegmentRange range = catalog.findSealedCeiling(height);
-                if (range == null || range.firstHeight() > height || suspects.containsKey(range.firstHeight())) {
-                    return false;
+            for (CodedHistory.Interval interval :
+                    coded.listIntervals(Math.max(firstHeight, catalog.getExpiredHeight() + 1), lastHeight)) {
+                if (isFullCopyRedundant(interval.firstHeight(), interval.lastHeight())) {
+                    continue;
                 }
-                ranges.add(range);
-                height = range.lastHeight() + 1;
+                for (long height = interval.firstHeight(); height <= interval.lastHeight(); ) {
+                    SegmentRange range = catalog.findSealedCeiling(height);
+                    if (range == null || range.firstHeight() > height || suspects.containsKey(range.firstHeight())) {
+                        return false;
+                    }
+                    ranges.add(range);
+                    height = range.lastHeight() + 1;
+                }
             }
             for (SegmentRange range : ranges) {
                 if (!scrub(range, _ -> {})) {
@@ -387,8 +417,8 @@ public final class HistoryMaintenance {
         for (SegmentRange range = catalog.findSealedCeiling(keptHeight + 1);
                 range != null && range.lastHeight() <= heldHeight;
                 range = catalog.findSealedCeiling(range.lastHeight() + 1)) {
-            if (range.firstHeight() > keptHeight && !isLost(range.firstHeight(), range.lastHeight())) {
-                catalog.delete(range);
+            if (range.firstHeight() > keptHeight && isFullCopyRedundant(range.firstHeight(), range.lastHeight())) {
+ catalog.delete(range);
                 noteGap();
             }
         }
@@ -398,25 +428,42 @@ public final class HistoryMaintenance {
         }
     }
 
-    /** A copy of such heights may be the only one. */
-    private boolean isLost(long firstHeight, long lastHeight) {
-        return coded.listLostSpans().stream().anyMatch(span -> span.overlapsHeights(firstHeight, lastHeight))
-                || coded.listDamagedRanges().stream()
-                        .anyMatch(range -> range.lastHeight() >= firstHeight && range.firstHeight() <= lastHeight);
+    /** Returns whether each of the heights has expired, or lies in a range of which this node has an intact fragment. */
+    private boolean isFullCopyRedundant(long firstHeight, long lastHeight) {
+        return coded.hasOnlyStates(firstHeight, lastHeight, State.EXPIRED, State.HELD)
+                && coded.listDamagedRanges().stream()
+                        .noneMatch(range -> range.lastHeight() >= firstHeight && range.firstHeight() <= lastHeight);
+    }
+
+    /** Returns whether a segment is fetched for coded heights too. */
+    public boolean keepsFullCopies() {
+        return keepsFullCopies;
+    }
+
+    /** Returns the last height before the first coded range if {@code gap} lacks it and ends in the coded history, or else 0. */
+    public long findUncodedEnd(Gap gap) {
+        List<CodedHistory.Interval> intervals = coded.listIntervals(gap.firstHeight(), gap.last().header().height());
+        return intervals.getFirst().state() == State.UNCODED && intervals.getLast().state() != State.UNCODED
+                ? intervals.getFirst().lastHeight()
+                : 0;
     }
 
     /** Returns the start of {@code gap} up to the checkpoint after its first coded range, or null if this node holds no such range. */
     public @Nullable Gap findCodedPrefix(Gap gap) {
-        if (gap.firstHeight() > coded.getHeldHeight()) {
+        long height = coded.findCeilingHeight(gap.firstHeight());
+        if (height > Math.min(coded.getHeldHeight(), gap.last().header().height())) {
             return null;
         }
-        CertifiedHeader end = coded.query(
-                gap.firstHeight(),
-                range -> range.readCheckpoint(range.getRange().lastHeight()));
+        CertifiedHeader end = coded.query(height, range -> range.readCheckpoint(range.getRange().lastHeight()));
         return end.header().height() < gap.last().header().height() ? new Gap(gap.firstHeight(), end) : gap;
     }
 
-    CodedHistory getCodedHistory() {
+    /** Returns the first checkpoint at or above {@code height} that its held range stores. */
+    public CertifiedHeader readCodedCheckpoint(long height) {
+        return coded.query(height, range -> range.readCheckpoint(height));
+    }
+
+    public CodedHistory getCodedHistory() {
         return coded;
     }
 
@@ -450,7 +497,7 @@ public final class HistoryMaintenance {
     /** The index outlasts its segment during {@link #deleteCodedSegments}, and after a kill there. */
     private boolean isDeletedAsCoded(SegmentRange range) {
         return !keepsFullCopies
-                && range.lastHeight() <= coded.getCertifiedHeight()
+                && coded.hasOnlyStates(range.firstHeight(), range.lastHeight(), State.EXPIRED, State.CERTIFIED, State.HELD)
                 && Files.notExists(catalog.getLayout().getSegment(range));
     }
 

@@ -91,6 +91,11 @@ final class LocalSegments implements SegmentAccess {
     }
 
     @Override
+    public boolean isPruned(SegmentRange range) {
+        return catalog.isPruned(range);
+    }
+
+    @Override
     public SegmentAccess createUncachedView() {
         return new LocalSegments(catalog, writer, maintenance, new UncachedFiles()::open);
     }

@@ -86,7 +86,11 @@ public final class LogHistory implements SubtreeSource {
 
     /** Returns whether {@link #readBlock} would need other members' fragments. */
     public boolean isOnlyCoded(long height) {
-        return height <= coded.get().getHeldHeight() && isOnlyCoded(height, segments.findCeiling(height));
+        if (height > coded.get().getHeldHeight()) {
+            return false;
+        }
+        SegmentRange segment = segments.findCeiling(height);
+        return isOnlyCoded(height, segment) || (isHeld(height) && segments.isPruned(segment));
     }
 
     /** Unlike {@link #readBlock}, this needs no peer for a coded range. */
@@ -308,8 +312,23 @@ public final class LogHistory implements SubtreeSource {
         }
     }
 
-    /** Runs {@code query} on the section that holds {@code height}. */
+    /** Runs {@code query} on the section that holds {@code height}. The index of a pruned segment comes before a coded range. */
     private <T> T query(long height, HistorySection.Query<T> query) {
+        try {
+            return querySection(height, query);
+        } catch (HistoryUnavailableException e) {
+            if (e.getReason() != Reason.PRUNED || !isHeld(height)) {
+                throw e;
+            }
+            return coded.get().query(height, query);
+        }
+    }
+
+    private boolean isHeld(long height) {
+        return coded.get().hasOnlyStates(height, height, CodedHistory.State.HELD);
+    }
+
+    private <T> T querySection(long height, HistorySection.Query<T> query) {
         return queryCeiling(height, section -> {
             if (height < section.getRange().firstHeight()) {
                 throw height <= coded.get().getExpiredHeight()

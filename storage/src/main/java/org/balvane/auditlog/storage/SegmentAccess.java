@@ -32,6 +32,11 @@ public interface SegmentAccess {
     /** Opens the file of {@code segment} once it holds the record at {@code lastOffset}. */
     <T> T readFile(Segment segment, long lastOffset, FileQuery<T> query) throws IOException;
 
+    /** Returns whether only the index of the segment of {@code range} is left. */
+    default boolean isPruned(SegmentRange range) {
+        return false;
+    }
+
     /** Returns an access for one thread, whose long reads bypass the page cache where that is possible. */
     default SegmentAccess createUncachedView() {
         return this;

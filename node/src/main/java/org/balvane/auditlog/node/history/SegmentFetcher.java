@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.storage.CodedHistory;
 import java.io.IOException;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -62,11 +63,27 @@ final class SegmentFetcher {
 
     /** Fills the end of {@code gap}, back to the start of a local file or a peer's segment; returns false if no source supplied it. */
     boolean shrinkGap(HistoryMaintenance.Gap gap) throws IOException, InterruptedException {
+        HistoryMaintenance maintenance = store.getMaintenance();
+        long uncodedEnd = maintenance.findUncodedEnd(gap);
+        if (uncodedEnd > 0) {
+            // Only a coded range supplies the trusted checkpoint at which a segment of the earlier heights can end.
+            HistoryMaintenance.Gap prefix = maintenance.findCodedPrefix(gap);
+            if (prefix != null && fillGapEnd(prefix, uncodedEnd)) {
+                return true;
+            }
+            if (!maintenance.keepsFullCopies()) {
+                return false;
+            }
+        }
+        return fillGapEnd(gap, gap.last().header().height()) || fillCodedPrefix(gap);
+    }
+
+    /** Fills {@code gap} from the start of a file or segment that holds {@code height}. */
+    private boolean fillGapEnd(HistoryMaintenance.Gap gap, long height) throws IOException, InterruptedException {
         scheduler.startSegment(client.listPeers());
-        long lastHeight = gap.last().header().height();
         for (HistoryMaintenance.Bounds bounds :
-                store.getMaintenance().findLocalBlocks(lastHeight, gap.last()).listBounds()) {
-            if (fillGapFrom("this node", bounds.start(), gap)) {
+                store.getMaintenance().findLocalBlocks(height, gap.last()).listBounds()) {
+            if (isBefore(bounds.start(), height) && fillGapFrom("this node", bounds.start(), gap)) {
                 return true;
             }
         }
@@ -75,18 +92,18 @@ final class SegmentFetcher {
         for (MemberSet askedPeers = MemberSet.EMPTY; ; ) {
             Integer peer = scheduler.selectPeer(askedPeers).orElse(null);
             if (peer == null) {
-                return fillCodedPrefix(gap);
-            }
-            askedPeers = askedPeers.with(peer);
+                return false;
+}
+ askedPeers = askedPeers.with(peer);
             long requestNanos = scheduler.getTimeNanos();
             HistoryMessage response = client.request(
                     peer,
                     id -> new HistoryMessage.GetStart(
-                            id, lastHeight, firstIndex, gap.last().header().treeSize()));
+                            id, height, firstIndex, gap.last().header().treeSize()));
             scheduler.chargePeer(peer, requestNanos);
             if (response instanceof HistoryMessage.Start start) {
                 long transferNanos = scheduler.getTimeNanos();
-                if (fillGapFrom("member " + peer, start.snapshot(), gap)) {
+                if (isBefore(start.snapshot(), height) && fillGapFrom("member " + peer, start.snapshot(), gap)) {
 
                     return true;
                 }
@@ -107,17 +124,48 @@ final class SegmentFetcher {
         }
     }
 
-    /** Peers serve coded blocks, but no snapshot between them, so such a gap is filled forwards from this node's previous segment. */
+    private static boolean isBefore(@Nullable Snapshot start, long height) {
+        return start == null || start.header().height() < height;
+    }
+
+    /**
+     * Peers serve coded blocks, but no snapshot between them, so such a gap is filled forwards: from this node's previous segment, or else
+     * from the first checkpoint after an expiry or a loss.
+     */
     private boolean fillCodedPrefix(HistoryMaintenance.Gap gap) throws IOException, InterruptedException {
         HistoryMaintenance.Gap prefix = store.getMaintenance().findCodedPrefix(gap);
         if (prefix == null) {
             return false;
         }
         scheduler.startSegment(client.listPeers());
-        Snapshot start = gap.firstHeight() == 1
-                ? null
-                : store.getHistory().readSegmentStart(gap.firstHeight() - 1).orElse(null);
-        return fillGapFrom("this node", start, prefix);
+        long codedHeight = store.getMaintenance().getCodedHistory().findCeilingHeight(gap.firstHeight());
+        if (codedHeight == 1) {
+            return fillGapFrom("this node", null, prefix);
+        }
+        SegmentRange previous = store.getMaintenance().findSealed(codedHeight - 1);
+        if (codedHeight == gap.firstHeight() && previous != null && previous.firstHeight() < codedHeight) {
+            return fillGapFrom("this node", store.getHistory().readSegmentStart(codedHeight - 1).orElse(null), prefix);
+        }
+        return fillFromRangeStart(codedHeight, gap);
+    }
+
+    /** Fills the blocks of {@code gap} that follow the first checkpoint of the range that starts at {@code firstHeight}. */
+    private boolean fillFromRangeStart(long firstHeight, HistoryMaintenance.Gap gap) throws IOException, InterruptedException {
+        CertifiedHeader checkpoint = store.getMaintenance().readCodedCheckpoint(firstHeight);
+        HistoryMaintenance.Gap prefix = store.getMaintenance()
+                .findCodedPrefix(new HistoryMaintenance.Gap(checkpoint.header().height() + 1, gap.last()));
+        if (prefix == null) {
+            return false;
+        }
+        CodedHistory.LedgerStart start = store.getMaintenance().getCodedHistory().readLedgerStart(firstHeight);
+        try {
+            Snapshot snapshot = replay(
+                    LedgerState.resume(configurations.get(), start.parent(), start.frontier(), start.contents()), checkpoint);
+            return snapshot != null && importSegment(new HistoryMaintenance.Bounds(snapshot, prefix.last()));
+        } catch (VerificationException e) {
+            LOG.warn("Cannot rebuild a segment from the coded height {}: {}", firstHeight, e.getMessage());
+            return false;
+        }
     }
 
     /** Fills {@code gap} from the unverified {@code start}, which is null for genesis and may lie before the gap. */

@@ -102,6 +102,43 @@ class HistoryServiceTest {
     }
 
     @Test
+    void fetchesTheBlocksBeforeTheFirstCodedRange() throws Exception {
+        LogStore store = openWithGap(0, 110);
+        store.getMaintenance().attachCodedHistory(new TestCodedHistory(chain, 0, 51, 110), false);
+        store.getMaintenance().findGaps();
+        assertThat(store.getMaintenance().listMissingRanges())
+                .containsExactly(new HistoryMaintenance.MissingRange(1, 50, true));
+        startPeers(1, 2, 3);
+        startService(0);
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+        assertThat(store.getMaintenance().listMissingRanges()).isEmpty();
+        for (long height = 1; height <= 50; height++) {
+            assertThat(store.getHistory().readBlock(height)).isEqualTo(chain.getBlock(height));
+        }
+        assertThat(store.getHistory().isOnlyCoded(100)).isTrue();
+    }
+
+    @Test
+    void aNodeWithFullCopiesRebuildsItsSegmentsAfterAnExpiry() throws Exception {
+        lies.put(1, message -> switch (message) {
+            case HistoryMessage.Start start -> new HistoryMessage.Unavailable(start.id());
+            case HistoryMessage.Blocks blocks
+            when blocks.blocks().getFirst().header().height() <= 50 -> new HistoryMessage.Unavailable(blocks.id());
+            default -> message;
+        });
+        LogStore store = openWithGap(0, 110);
+        store.getMaintenance().attachCodedHistory(new TestCodedHistory(chain, 50, 51, 110), true);
+        startPeers(1);
+        startService(0);
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+        assertThat(store.getMaintenance().listMissingRanges()).isEmpty();
+        for (long height = 56; height <= 110; height++) {
+            assertThat(store.getHistory().isOnlyCoded(height)).isFalse();
+            assertThat(store.getHistory().readBlock(height)).isEqualTo(chain.getBlock(height));
+        }
+    }
+
+    @Test
     void storesNothingThatALyingPeerAltered() throws Exception {
         AtomicInteger lieCount = new AtomicInteger();
         lies.put(1, message -> createLie(message, lieCount.getAndIncrement()));
