@@ -1,6 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.ledger.LedgerState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +31,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.TextFiles;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -156,7 +156,8 @@ public final class Audit implements Closeable {
     }
 
     /** Verifies a sealed or open segment by itself, and returns the state after it, or null if the file has been deleted. */
-    public static @Nullable LedgerState readEndState(ConfigurationChain genesis, SegmentFile file) throws VerificationException {
+    public static @Nullable LedgerState readEndState(ConfigurationChain genesis, SegmentFile file)
+            throws VerificationException {
         return switch (SegmentVerifier.verify(genesis, file, false)) {
             case SegmentResult.Valid valid -> valid.end();
             case SegmentResult.Vanished _ -> null;

@@ -46,7 +46,9 @@ public final class BindingPolicies {
     /** Returns the longest retention with every hold, or null if no configuration has a policy. */
     public @Nullable RetentionPolicy findStrictest() {
         SortedMap<String, Long> holds = new TreeMap<>();
-        streamPolicies().forEach(policy -> policy.holds().forEach((name, sinceMillis) -> holds.merge(name, sinceMillis, Math::min)));
+        streamPolicies()
+                .forEach(policy ->
+                        policy.holds().forEach((name, sinceMillis) -> holds.merge(name, sinceMillis, Math::min)));
         Long retentionMillis = streamPolicies()
                 .map(RetentionPolicy::retentionMillis)
                 .filter(Objects::nonNull)
@@ -57,7 +59,10 @@ public final class BindingPolicies {
 
     /** Returns whether every configuration has a retention. One without it keeps the coded ranges for ever. */
     boolean allowRangeExpiry() {
-        return streamPolicies().filter(policy -> policy.retentionMillis() != null).count() == configurations.size();
+        return streamPolicies()
+                        .filter(policy -> policy.retentionMillis() != null)
+                        .count()
+                == configurations.size();
     }
 
     private Stream<RetentionPolicy> streamPolicies() {

@@ -153,7 +153,8 @@ final class Custodian {
     }
 
     private void voteForExpiry(LedgerState state) throws IOException, InterruptedException {
-        BindingPolicies policies = new BindingPolicies(state.getConfigurations(), state.getConfigurations().getEpoch());
+        BindingPolicies policies = new BindingPolicies(
+                state.getConfigurations(), state.getConfigurations().getEpoch());
         policies.addSuccessors(state);
         policies.addSuccessors(host.getConfigurations());
         RangeDescriptor range = expiryPlanner.findLastExpirable(state, policies);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -27,6 +26,7 @@ import org.balvane.auditlog.format.merkle.RangeProof;
 import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.LruCache;
 import org.balvane.auditlog.storage.ReadableFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements of the logged custody certificates, in a file of fixed-length rows, so that neither memory nor start-up time depends

@@ -45,7 +45,7 @@ public final class RangeStore {
     private final NavigableMap<Long, RangeDescriptor> suspects = new ConcurrentSkipListMap<>();
 
     private volatile LruCache<Custody, RangeFile> files = new LruCache<>(CACHED_FILE_COUNT);
-    
+
     private volatile @Nullable RangeDescriptor lastHeld;
     private volatile @Nullable RangeFile pending;
     private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
@@ -175,8 +175,6 @@ public final class RangeStore {
     boolean addSuspect(RangeDescriptor range) {
         return suspects.size() < MAX_SUSPECT_COUNT && suspects.putIfAbsent(range.number(), range) == null;
     }
-
-    
 
     /** Extends the held prefix up to {@code range}. */
     void markHeld(RangeDescriptor range) {

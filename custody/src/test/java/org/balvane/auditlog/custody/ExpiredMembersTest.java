@@ -1,6 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.storage.HistoryMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.history.RangeDescriptor;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.LogStore;

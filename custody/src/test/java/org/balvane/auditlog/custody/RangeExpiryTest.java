@@ -1,12 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.format.Signature;
-import org.balvane.auditlog.format.MemberSignatures;
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.PendingConfiguration;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.ConfigurationExtension;
-import org.balvane.auditlog.format.Configuration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,8 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.ExpiryCertificate;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.CertifiedRanges;
@@ -114,7 +114,8 @@ class RangeExpiryTest {
     @Test
     void aHoldAppliesWhileItsConfigurationIsPending() throws Exception {
         setSettings(Map.of("retention_millis", 1000L));
-        chain.appendRecords(List.of(new PendingConfiguration(signMemberChange(Map.of("retention_millis", 1000L, "hold_case", 0L)))));
+        chain.appendRecords(List.of(
+                new PendingConfiguration(signMemberChange(Map.of("retention_millis", 1000L, "hold_case", 0L)))));
         shard.certifyAll();
         assertThat(getExpired().rangeCount()).isZero();
     }
@@ -238,9 +239,18 @@ class RangeExpiryTest {
 
     private SignedConfiguration signMemberChange(Map<String, Long> settings) {
         Configuration next = chain.signMemberChange(1, MemberSet.EMPTY).configuration();
-        Configuration changed = new Configuration(next.epoch(), next.previousHash(), next.shardCount(), next.members(), next.auditors(), next.revokedClients(), ConfigurationExtension.ofSettings(settings));
+        Configuration changed = new Configuration(
+                next.epoch(),
+                next.previousHash(),
+                next.shardCount(),
+                next.members(),
+                next.auditors(),
+                next.revokedClients(),
+                ConfigurationExtension.ofSettings(settings));
         Map<Integer, Signature> signatures = new HashMap<>();
-        chain.getVoters().forEach(member -> signatures.put(member, shard.cluster.adminKeys.get(member).sign(changed.getSignedMessage())));
+        chain.getVoters()
+                .forEach(member -> signatures.put(
+                        member, shard.cluster.adminKeys.get(member).sign(changed.getSignedMessage())));
         return new SignedConfiguration(changed, MemberSignatures.of(signatures));
     }
 

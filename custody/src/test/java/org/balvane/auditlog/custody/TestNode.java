@@ -185,7 +185,8 @@ final class TestNode implements CustodyHost, Closeable {
 
     @Override
     public ConfigurationChain getConfigurations() {
-        return Objects.requireNonNullElse(shard.knownConfigurations, shard.chain.getState().getConfigurations());
+        return Objects.requireNonNullElse(
+                shard.knownConfigurations, shard.chain.getState().getConfigurations());
     }
 
     @Override

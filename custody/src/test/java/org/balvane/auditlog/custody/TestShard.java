@@ -1,7 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.format.ConfigurationChain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
@@ -16,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.MemberSet;
@@ -34,6 +33,7 @@ import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.storage.TemporaryDirectory;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of one shard in one thread, over a {@link TestChain} in place of consensus. */
 final class TestShard implements Closeable {

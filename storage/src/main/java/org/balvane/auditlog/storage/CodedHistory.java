@@ -1,14 +1,14 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.merkle.MerkleFrontier;
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.BlockHeader;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.LogSpan;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
 
 /** The old part of the log that is erasure-coded over the members. Its segments may be absent. Thread-safe. */
 public interface CodedHistory {
@@ -75,7 +75,9 @@ public interface CodedHistory {
                 new TreeSet<>(List.of(expiredHeight, startHeight, heldHeight, certifiedHeight, lastHeight));
         lostSpans.forEach(span -> ends.addAll(List.of(span.firstHeight() - 1, span.lastHeight())));
         List<Interval> intervals = new ArrayList<>();
-        for (long end : ends.headSet(lastHeight, true).stream().filter(height -> height >= firstHeight).toList()) {
+        for (long end : ends.headSet(lastHeight, true).stream()
+                .filter(height -> height >= firstHeight)
+                .toList()) {
             State state;
             if (end <= expiredHeight) {
                 state = State.EXPIRED;
@@ -86,7 +88,8 @@ public interface CodedHistory {
             } else {
                 state = end <= heldHeight ? State.HELD : State.CERTIFIED;
             }
-            intervals.add(new Interval(intervals.isEmpty() ? firstHeight : intervals.getLast().lastHeight() + 1, end, state));
+            intervals.add(new Interval(
+                    intervals.isEmpty() ? firstHeight : intervals.getLast().lastHeight() + 1, end, state));
         }
         return intervals;
     }

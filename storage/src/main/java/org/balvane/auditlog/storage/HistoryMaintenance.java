@@ -1,6 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.storage.CodedHistory.State;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileStore;
@@ -29,6 +28,7 @@ import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.storage.CodedHistory.State;
 import org.jspecify.annotations.Nullable;
 
 /** Finds damaged and missing history and accepts replacements. Thread-safe; the methods block on the disk. */
@@ -197,8 +197,10 @@ public final class HistoryMaintenance {
             if (lastHeight >= height) {
                 ranges.add(new MissingRange(height, lastHeight, true));
                 try {
-                    Gap gap = new Gap(height, Objects.requireNonNull(openIndex(segment).start()));
-                    if (coded.listIntervals(height, lastHeight).stream().anyMatch(interval -> needsSegment(interval.state()))) {
+                    Gap gap = new Gap(
+                            height, Objects.requireNonNull(openIndex(segment).start()));
+                    if (coded.listIntervals(height, lastHeight).stream()
+                            .anyMatch(interval -> needsSegment(interval.state()))) {
                         gaps.add(gap);
                     }
                 } catch (IOException | FormatException | IndexFile.DamagedIndexException e) {
@@ -215,7 +217,7 @@ public final class HistoryMaintenance {
         if (!keepsFullCopies
                 || firstHeight == 1
                 || gapFirstHeight > firstHeight
- || gapEndHeight < firstHeight
+                || gapEndHeight < firstHeight
                 || !coded.hasOnlyStates(firstHeight, gapEndHeight, State.HELD)) {
             return gapEndHeight;
         }
@@ -418,7 +420,7 @@ public final class HistoryMaintenance {
                 range != null && range.lastHeight() <= heldHeight;
                 range = catalog.findSealedCeiling(range.lastHeight() + 1)) {
             if (range.firstHeight() > keptHeight && isFullCopyRedundant(range.firstHeight(), range.lastHeight())) {
- catalog.delete(range);
+                catalog.delete(range);
                 noteGap();
             }
         }
@@ -442,8 +444,10 @@ public final class HistoryMaintenance {
 
     /** Returns the last height before the first coded range if {@code gap} lacks it and ends in the coded history, or else 0. */
     public long findUncodedEnd(Gap gap) {
-        List<CodedHistory.Interval> intervals = coded.listIntervals(gap.firstHeight(), gap.last().header().height());
-        return intervals.getFirst().state() == State.UNCODED && intervals.getLast().state() != State.UNCODED
+        List<CodedHistory.Interval> intervals =
+                coded.listIntervals(gap.firstHeight(), gap.last().header().height());
+        return intervals.getFirst().state() == State.UNCODED
+                        && intervals.getLast().state() != State.UNCODED
                 ? intervals.getFirst().lastHeight()
                 : 0;
     }
@@ -454,7 +458,8 @@ public final class HistoryMaintenance {
         if (height > Math.min(coded.getHeldHeight(), gap.last().header().height())) {
             return null;
         }
-        CertifiedHeader end = coded.query(height, range -> range.readCheckpoint(range.getRange().lastHeight()));
+        CertifiedHeader end = coded.query(
+                height, range -> range.readCheckpoint(range.getRange().lastHeight()));
         return end.header().height() < gap.last().header().height() ? new Gap(gap.firstHeight(), end) : gap;
     }
 
@@ -497,7 +502,8 @@ public final class HistoryMaintenance {
     /** The index outlasts its segment during {@link #deleteCodedSegments}, and after a kill there. */
     private boolean isDeletedAsCoded(SegmentRange range) {
         return !keepsFullCopies
-                && coded.hasOnlyStates(range.firstHeight(), range.lastHeight(), State.EXPIRED, State.CERTIFIED, State.HELD)
+                && coded.hasOnlyStates(
+                        range.firstHeight(), range.lastHeight(), State.EXPIRED, State.CERTIFIED, State.HELD)
                 && Files.notExists(catalog.getLayout().getSegment(range));
     }
 

@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
 import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.cli.source.ArchivedShard;
@@ -43,7 +43,9 @@ final class PolicySources {
             if (newest != null && newest.lastHeight() > nodeHeight) {
                 String key = Archive.getKey(shard, newest);
                 LedgerState state = archive.getStore()
-                        .useFile(key, path -> Audit.readEndState(archive.getGenesis(), SegmentFile.ofSealed(path, newest)));
+                        .useFile(
+                                key,
+                                path -> Audit.readEndState(archive.getGenesis(), SegmentFile.ofSealed(path, newest)));
                 if (state == null) {
                     throw new NoSuchFileException(key + " in " + archive);
                 }
@@ -70,7 +72,8 @@ final class PolicySources {
         if (Files.notExists(settingsFile)) {
             return 0;
         }
-        Path genesisFile = settingsFile.resolveSibling(NodeSettings.read(settingsFile).genesisFile());
+        Path genesisFile =
+                settingsFile.resolveSibling(NodeSettings.read(settingsFile).genesisFile());
         if (!Files.notExists(genesisFile)) {
             chains.add(GenesisFile.read(genesisFile));
         }

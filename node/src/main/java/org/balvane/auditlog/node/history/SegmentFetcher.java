@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.storage.CodedHistory;
 import java.io.IOException;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -10,6 +9,7 @@ import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.BlockSink;
+import org.balvane.auditlog.storage.CodedHistory;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentImport;
@@ -93,8 +93,8 @@ final class SegmentFetcher {
             Integer peer = scheduler.selectPeer(askedPeers).orElse(null);
             if (peer == null) {
                 return false;
-}
- askedPeers = askedPeers.with(peer);
+            }
+            askedPeers = askedPeers.with(peer);
             long requestNanos = scheduler.getTimeNanos();
             HistoryMessage response = client.request(
                     peer,
@@ -144,23 +144,29 @@ final class SegmentFetcher {
         }
         SegmentRange previous = store.getMaintenance().findSealed(codedHeight - 1);
         if (codedHeight == gap.firstHeight() && previous != null && previous.firstHeight() < codedHeight) {
-            return fillGapFrom("this node", store.getHistory().readSegmentStart(codedHeight - 1).orElse(null), prefix);
+            return fillGapFrom(
+                    "this node",
+                    store.getHistory().readSegmentStart(codedHeight - 1).orElse(null),
+                    prefix);
         }
         return fillFromRangeStart(codedHeight, gap);
     }
 
     /** Fills the blocks of {@code gap} that follow the first checkpoint of the range that starts at {@code firstHeight}. */
-    private boolean fillFromRangeStart(long firstHeight, HistoryMaintenance.Gap gap) throws IOException, InterruptedException {
+    private boolean fillFromRangeStart(long firstHeight, HistoryMaintenance.Gap gap)
+            throws IOException, InterruptedException {
         CertifiedHeader checkpoint = store.getMaintenance().readCodedCheckpoint(firstHeight);
         HistoryMaintenance.Gap prefix = store.getMaintenance()
                 .findCodedPrefix(new HistoryMaintenance.Gap(checkpoint.header().height() + 1, gap.last()));
         if (prefix == null) {
             return false;
         }
-        CodedHistory.LedgerStart start = store.getMaintenance().getCodedHistory().readLedgerStart(firstHeight);
+        CodedHistory.LedgerStart start =
+                store.getMaintenance().getCodedHistory().readLedgerStart(firstHeight);
         try {
             Snapshot snapshot = replay(
-                    LedgerState.resume(configurations.get(), start.parent(), start.frontier(), start.contents()), checkpoint);
+                    LedgerState.resume(configurations.get(), start.parent(), start.frontier(), start.contents()),
+                    checkpoint);
             return snapshot != null && importSegment(new HistoryMaintenance.Bounds(snapshot, prefix.last()));
         } catch (VerificationException e) {
             LOG.warn("Cannot rebuild a segment from the coded height {}: {}", firstHeight, e.getMessage());

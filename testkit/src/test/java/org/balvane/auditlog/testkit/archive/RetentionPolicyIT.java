@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.archive;
 
-import org.balvane.auditlog.ledger.TestChain;
-import org.balvane.auditlog.format.json.GenesisFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -13,7 +11,9 @@ import java.util.Objects;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
