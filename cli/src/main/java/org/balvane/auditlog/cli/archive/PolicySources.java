@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.archive;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -42,14 +43,9 @@ final class PolicySources {
                     .orElse(null);
             if (newest != null && newest.lastHeight() > nodeHeight) {
                 String key = Archive.getKey(shard, newest);
-                LedgerState state = archive.getStore()
-                        .useFile(
-                                key,
-                                path -> Audit.readEndState(archive.getGenesis(), SegmentFile.ofSealed(path, newest)));
-                if (state == null) {
-                    throw new NoSuchFileException(key + " in " + archive);
-                }
-                states.add(state);
+                states.add(archive.getStore()
+                        .useFile(key, path -> Optional.ofNullable(Audit.readEndState(archive.getGenesis(), SegmentFile.ofSealed(path, newest))))
+                        .orElseThrow(() -> new NoSuchFileException(key + " in " + archive)));
             }
         }
     }
