@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.archive;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.cli.source.ArchivedShard;
@@ -44,7 +44,10 @@ final class PolicySources {
             if (newest != null && newest.lastHeight() > nodeHeight) {
                 String key = Archive.getKey(shard, newest);
                 states.add(archive.getStore()
-                        .useFile(key, path -> Optional.ofNullable(Audit.readEndState(archive.getGenesis(), SegmentFile.ofSealed(path, newest))))
+                        .useFile(
+                                key,
+                                path -> Optional.ofNullable(
+                                        Audit.readEndState(archive.getGenesis(), SegmentFile.ofSealed(path, newest))))
                         .orElseThrow(() -> new NoSuchFileException(key + " in " + archive)));
             }
         }
