@@ -51,6 +51,24 @@ func (chain configurationChain) verifyRetained(c checkpoint, index uint64) {
 	}
 }
 
+// isInLostSpan returns whether the last recovery point of shard lists index as lost.
+func (chain configurationChain) isInLostSpan(shard int, index uint64) (isLost bool) {
+	for _, epoch := range chain {
+		if epoch.extension == nil {
+			continue
+		}
+		for _, point := range epoch.extension.recoveryPoints {
+			if point.shard == shard {
+				isLost = false
+				for _, span := range point.lostSpans {
+					isLost = isLost || (index >= span.firstIndex && index < span.endIndex)
+				}
+			}
+		}
+	}
+	return isLost
+}
+
 func (d *decoder) readExtension() *extension {
 	e := &extension{d.readMemberSet(), map[string]uint64{}, nil}
 	previousName := ""

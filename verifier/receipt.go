@@ -13,6 +13,8 @@ type receiptVerifier struct {
 	chain       configurationChain
 	checkpoints map[string]checkpoint
 	hashes      map[logPosition]hash
+	// requiresStoredEntry is false for a disclosure, which carries its entry.
+	requiresStoredEntry bool
 }
 
 // logPosition is an entry's index, a tree's size or a block's height, as kind says.
@@ -23,12 +25,13 @@ type logPosition struct {
 }
 
 func newReceiptVerifier(chain configurationChain) receiptVerifier {
-	return receiptVerifier{chain, map[string]checkpoint{}, map[logPosition]hash{}}
+	return receiptVerifier{chain, map[string]checkpoint{}, map[logPosition]hash{}, false}
 }
 
 // verifyReceipts returns the number of receipts in a JSON Lines or tlog-proof file.
 func verifyReceipts(chain configurationChain, data []byte) (receiptCount int) {
 	verifier := newReceiptVerifier(chain)
+	verifier.requiresStoredEntry = true
 	if bytes.HasPrefix(data, []byte("c2sp.org/")) {
 		fields := tlogProofPattern.FindStringSubmatch(string(data))
 		require(fields != nil, "the file is not a tlog-proof@v1 with an extra line")
@@ -67,6 +70,7 @@ func (v receiptVerifier) verifyReceipt(leaf []byte, index uint64, proofInBase64 
 	leafHash, shard := decodeAll(leaf, (*decoder).readLeaf).hash, certified.origin.shard
 	verifyInclusion(leafHash, index, certified.treeSize, proof, certified.treeRoot)
 	v.chain.verifyRetained(certified, index)
+	require(!v.requiresStoredEntry || !v.chain.isInLostSpan(shard, index), "index %d of shard %d is in a range that a disaster recovery could not rebuild", index, shard)
 	v.compareHash(logPosition{shard, "entry at index", index}, leafHash)
 	v.compareHash(logPosition{shard, "tree of size", certified.treeSize}, certified.treeRoot)
 	v.compareHash(logPosition{shard, "block at height", certified.height}, certified.headerHash)

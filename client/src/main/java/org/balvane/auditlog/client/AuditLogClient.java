@@ -64,6 +64,7 @@ public final class AuditLogClient implements AutoCloseable {
     private final @Nullable ClientRuntime ownedRuntime;
     private final VerifiedState verified;
     private final AutomaticSealing keys;
+    private final ConfigurationPoller poller;
     private final List<ShardContext> shards = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<ProducerStream> streams = new ArrayList<>();
@@ -81,6 +82,7 @@ public final class AuditLogClient implements AutoCloseable {
                 config.getSealingDirectory(),
                 config.getConfigurations().getNewest().shardCount());
         ConfigurationReloader reloader = new ConfigurationReloader(config.getGenesisFile(), verified);
+        poller = new ConfigurationPoller(shards, reloader, config.getHomeMember());
         Map<EventLoop, Endpoint> endpointsByLoop = new HashMap<>();
         for (int shard = 0; shard < config.getConfigurations().getNewest().shardCount(); shard++) {
             EventLoop loop = runtime.selectLoop();
@@ -384,6 +386,14 @@ public final class AuditLogClient implements AutoCloseable {
             throws IOException, VerificationException, InterruptedException {
         LogEndQuery.fetchEpoch(getShard(shard), epoch);
         return getConfigurations();
+    }
+
+    /**
+     * Adds the epochs that the file beside genesis or one node has to {@link #getConfigurations}, which an idle client does not learn
+     * otherwise. Each call asks another node. The result never fails.
+     */
+    public CompletableFuture<?> pollConfigurations() {
+        return poller.pollNextNode();
     }
 
     /** Asks every node of {@code shard}. The result never fails: nodes that do not answer are reported as down. */

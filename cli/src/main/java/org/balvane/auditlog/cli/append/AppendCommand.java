@@ -160,19 +160,21 @@ public final class AppendCommand implements Callable<Integer> {
             EntryFactory entries = new EntryFactory(
                     keyBytes,
                     sealer == null ? null : new ReplaySealer(sealer, state.getSessions(), state::storeSessions));
+            LossCheck losses = new LossCheck(client, shard);
             ResumePoint first = ResumePoint.START;
             if (hasEarlierRun) {
-                first = ResumePoint.skipSavedRecords(state, input, entries, receipts);
+                first = ResumePoint.skipSavedRecords(state, input, entries, receipts, losses);
                 getErrors().println("continuing the earlier append after " + first.ordinal() + " receipts");
             }
             ProducerId producer = state.findProducer();
             ProducerStream stream = producer == null ? client.lockFreeStream() : client.lockStream(producer.stream());
-            long recordCount = new AppendJob(stream, shard, input, entries, state, receipts)
+            long recordCount = new AppendJob(stream, shard, input, entries, state, receipts, losses)
                     .run(
                             first,
                             clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
                             new AppendProgress(getErrors(), input.getPosition(), totalBytes));
             stream.setRetained(false);
+            losses.confirmNoLoss();
             // An append without an identity is forgotten at the end, so nothing slow and no signal may follow that.
             client.close();
             receipts.sync();

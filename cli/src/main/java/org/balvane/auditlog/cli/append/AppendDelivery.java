@@ -42,6 +42,7 @@ final class AppendDelivery implements Delivery.Store {
     private final AppendInput input;
     private final EntryFactory entries;
     private final ResumeState state;
+    private final LossCheck losses;
     private final Consumer<Saved> onSaved;
     private final Delivery delivery = new Delivery(this, MAX_PENDING_BYTES, ENTRY_OVERHEAD_BYTES);
     private final Map<Long, EntryFactory.Prepared> unsavedByOrdinal = new ConcurrentHashMap<>();
@@ -58,7 +59,9 @@ final class AppendDelivery implements Delivery.Store {
             AppendInput input,
             EntryFactory entries,
             ResumeState state,
+            LossCheck losses,
             Consumer<Saved> onSaved) {
+        this.losses = losses;
         this.stream = stream;
         this.shard = shard;
         this.input = input;
@@ -143,6 +146,7 @@ final class AppendDelivery implements Delivery.Store {
     /** No record without a receipt may be able to enter the log under an earlier numbering. */
     private ProducerState startNumbering() throws IOException, InterruptedException, ExecutionException {
         ProducerState start = stream.fetchState(shard).get();
+        losses.requireNoLoss();
         if (entries.sealer() != null) {
             entries.sealer().restartSessions(savedEnd);
         }
@@ -156,6 +160,7 @@ final class AppendDelivery implements Delivery.Store {
         if (!(failure instanceof AppendException error)) {
             throw new ExecutionException(failure);
         }
+        losses.requireNoLoss();
         if (error.getReason() != AppendException.Reason.CONFLICT) {
             throw createFailure(ExitCode.BAD_INPUT, error.getDetail());
         }

@@ -26,6 +26,7 @@ final class AppendJob {
     private final AppendInput input;
     private final ResumeState state;
     private final ReceiptOutput receipts;
+    private final LossCheck losses;
 
     AppendJob(
             ProducerStream stream,
@@ -33,8 +34,10 @@ final class AppendJob {
             AppendInput input,
             EntryFactory entries,
             ResumeState state,
-            ReceiptOutput receipts) {
-        this.delivery = new AppendDelivery(stream, shard, input, entries, state, unwritten::add);
+            ReceiptOutput receipts,
+            LossCheck losses) {
+        this.losses = losses;
+        this.delivery = new AppendDelivery(stream, shard, input, entries, state, losses, unwritten::add);
         this.input = input;
         this.state = state;
         this.receipts = receipts;
@@ -64,7 +67,8 @@ final class AppendJob {
                 batch.add(unwritten.remove());
                 byteCount += batch.getLast().byteCount();
             }
-            receipts.write(batch.stream().map(AppendDelivery.Saved::entry).toList());
+            receipts.write(batch.stream().map(AppendDelivery.Saved::entry).toList(), losses::addNewReceipt);
+            losses.requireNoLoss();
             receiptCount += batch.size();
             batch.forEach(saved -> saved.written().complete(null));
             onProgress.accept(batch.getLast().endPosition());

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.balvane.auditlog.cli.client.LineReader;
@@ -18,9 +19,9 @@ import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +70,9 @@ final class ReceiptOutput implements Closeable {
         return files;
     }
 
-    /** Returns the leaf of the next earlier receipt, or null at the end or at a torn line. A replay obtains the rest again. */
+    /** Returns the next earlier receipt, or null at the end or at a torn line. A replay obtains the rest again. */
     @Nullable
-    Leaf readEarlierLeaf() throws IOException {
+    Receipt readEarlierReceipt() throws IOException {
         if (earlierLines == null) {
             earlierLines = new LineReader(Channels.newInputStream(channel), file.toString());
         }
@@ -80,24 +81,26 @@ final class ReceiptOutput implements Closeable {
             if (line == null || !earlierLines.isTerminated()) {
                 return null;
             }
-            Leaf leaf = json.parse(line, configurations.get()).leaf();
+            Receipt receipt = json.parse(line, configurations.get());
             validLength = earlierLines.getPosition();
-            return leaf;
+            return receipt;
         } catch (FormatException | VerificationException _) {
             return null;
         }
     }
 
-    /** Continues the file after the last result of {@link #readEarlierLeaf}. */
+    /** Continues the file after the last result of {@link #readEarlierReceipt}. */
     void truncateUnread() throws IOException {
         channel.truncate(validLength).position(validLength);
     }
 
-    void write(List<SavedEntry> entries) throws IOException {
+    void write(List<SavedEntry> entries, Consumer<Receipt> onReceipt) throws IOException {
         OutputStream output =
                 new BufferedOutputStream(Channels.newOutputStream(new BlockingChannel(channel)), BUFFER_BYTES);
         for (SavedEntry entry : entries) {
-            json.write(entry.getReceipt(), configurations.get(), output);
+            Receipt receipt = entry.getReceipt();
+            json.write(receipt, configurations.get(), output);
+            onReceipt.accept(receipt);
         }
         output.flush();
     }

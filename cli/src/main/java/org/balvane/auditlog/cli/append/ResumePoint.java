@@ -5,6 +5,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.receipt.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +18,20 @@ record ResumePoint(long ordinal, @Nullable ProducerState state) {
 
     /** Consumes and checks the records of {@code input} that have receipts. Those on a pipe are unknown, so a replay prints them again. */
     static ResumePoint skipSavedRecords(
-            ResumeState earlier, AppendInput input, EntryFactory entries, ReceiptOutput receipts) throws IOException {
+            ResumeState earlier, AppendInput input, EntryFactory entries, ReceiptOutput receipts, LossCheck losses)
+            throws IOException {
         long count = 0;
         ProducerState state = null;
         if (receipts.isRegular()) {
-            for (Leaf leaf = receipts.readEarlierLeaf(); leaf != null; leaf = receipts.readEarlierLeaf()) {
+            for (Receipt receipt = receipts.readEarlierReceipt();
+                    receipt != null;
+                    receipt = receipts.readEarlierReceipt()) {
+                Leaf leaf = receipt.leaf();
                 AppendInput.Item item = readUnchanged(earlier, input, entries, count);
                 if (count >= earlier.getCompletedCount() || !earlier.hasJournal()) {
                     checkLeaf(leaf, entries.prepareEntry(item).entry(), item);
                 }
+                losses.addEarlierReceipt(receipt, item.lineNumber());
                 state = new ProducerState(leaf.sequence() + 1, leaf.computeHash());
                 count++;
             }
@@ -33,6 +39,7 @@ record ResumePoint(long ordinal, @Nullable ProducerState state) {
                 throw ResumeState.createMismatch(
                         "only " + count + " of its " + earlier.getCompletedCount() + " receipts remain");
             }
+            losses.requireNoLoss();
             receipts.truncateUnread();
         }
         for (; count < earlier.getCompletedCount(); count++) {

@@ -29,7 +29,7 @@ final class CheckpointReader {
             throws IOException, VerificationException, InterruptedException {
         CertifiedCheckpoint certified = Files.isRegularFile(file) ? readProof(source, file) : null;
         if (certified == null) {
-            Receipt receipt = ReceiptReader.findLargest(source, file, shard, _ -> true);
+            Receipt receipt = ReceiptReader.findCovering(source, file, shard);
             certified = receipt == null ? null : receipt.certified();
         }
         if (certified == null || certified.checkpoint().origin().shard() != shard) {

@@ -49,8 +49,7 @@ public final class ReadCommand implements Callable<Integer> {
         try (LogSource source = sourceOptions.openSource()) {
             FormatException.checkRange(
                     "--shard", shard, 0, source.getConfigurations().getNewest().shardCount() - 1);
-            Receipt receipt =
-                    receiptsFile == null ? null : ReceiptReader.findLargest(source, receiptsFile, shard, _ -> true);
+            Receipt receipt = receiptsFile == null ? null : ReceiptReader.findCovering(source, receiptsFile, shard);
             ReadOptions options =
                     new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified());
             BackgroundPrinter.printAll(

@@ -6,9 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.format.Bytes;
@@ -38,6 +41,24 @@ final class ReceiptReader {
         this.file = file;
         this.shard = shard;
         this.filter = filter;
+    }
+
+    /** Returns the verified receipt whose tree holds the entries of all receipts of {@code shard}. Throws if a disaster has lost one. */
+    static @Nullable Receipt findCovering(LogSource source, Path file, int shard)
+            throws IOException, VerificationException, InterruptedException {
+        // A recovery cuts off the end of the log, so it keeps all entries of an epoch if it keeps the last.
+        Map<Integer, Receipt> lastReceiptsByEpoch = new ConcurrentHashMap<>();
+        Receipt largest = findLargest(source, file, shard, receipt -> {
+            lastReceiptsByEpoch.merge(
+                    receipt.certified().checkpoint().epoch(),
+                    receipt,
+                    BinaryOperator.maxBy(Comparator.comparingLong(Receipt::index)));
+            return true;
+        });
+        for (Receipt last : lastReceiptsByEpoch.values()) {
+            source.getConfigurations().verifyRetained(last.certified().checkpoint(), last.index());
+        }
+        return largest;
     }
 
     /** Returns the verified receipt of {@code shard} with the largest tree among those that pass {@code filter}. */

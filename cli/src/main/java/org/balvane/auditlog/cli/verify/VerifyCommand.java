@@ -46,17 +46,18 @@ public final class VerifyCommand {
             if (receiptCount == 0) {
                 throw new FormatException("found no receipt in " + files);
             }
+            if (verifier.countReceiptsInLostRanges() > 0) {
+                throw new VerificationException(
+                        "LOST: " + verifier.countReceiptsInLostRanges() + " of the " + receiptCount
+                                + " receipts are in ranges that a disaster recovery could not rebuild, which 'status' lists."
+                                + " Unless an archive has those entries, append them again");
+            }
             PrintWriter output = spec.commandLine().getOut();
             output.println("OK: " + receiptCount + " receipts verify");
             long endedCount = verifier.countReceiptsOfEndedEpochs();
             if (endedCount > 0) {
                 output.println(endedCount + " of them are of an ended epoch: signed, not confirmed against the log."
                         + " 'verify log --receipts' confirms them");
-            }
-            if (verifier.countReceiptsInLostRanges() > 0) {
-                output.println("LOST: " + verifier.countReceiptsInLostRanges()
-                        + " of them are in ranges that a disaster recovery could not rebuild, which 'status' lists."
-                        + " Unless an archive has those entries, append them again");
             }
         }
     }

@@ -34,8 +34,8 @@ public final class Lookup {
         MatchCollector collector = new MatchCollector(matcher, omissions, sink);
         ReferencedEvents references = new ReferencedEvents(classifier.listIndexKeys());
         List<ShardSearch> searches = IntStream.range(0, shardCount)
-                .mapToObj(shard ->
-                        new ShardSearch(shard, shardCount, query, classifier, collector, omissions, references))
+                .mapToObj(shard -> new ShardSearch(
+                        shard, shardCount, query, classifier, collector, omissions, references, log::getConfigurations))
                 .filter(search ->
                         !query.trustsIndex() || !search.listStoredKeys().isEmpty())
                 .toList();

@@ -28,6 +28,7 @@ public record Omission(
         UNSEARCHED("a part of the log was not searched"),
         UNOPENED("sealed entries were not opened, so matches may be missing"),
         GAP("gap entries say that records may be missing"),
+        LOST("a disaster recovery may have lost saved entries"),
         UNKEYED("records were saved without patient keys"),
         NOT_INDEXED("records under other keys contain the key, but not as a patient, and only patients are indexed"),
         NO_EVENT("records that are no well-formed audit events may meet the criteria, and were left out"),
@@ -53,7 +54,7 @@ public record Omission(
 
         /** Returns whether {@link LookupQuery#excludedSources} can take such an omission out of the scope. */
         public boolean isOfSource() {
-            return this == GAP || this == UNKEYED || this == NOT_INDEXED || this == NO_EVENT;
+            return this == GAP || this == LOST || this == UNKEYED || this == NOT_INDEXED || this == NO_EVENT;
         }
     }
 

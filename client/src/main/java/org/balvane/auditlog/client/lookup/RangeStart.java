@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index every entry before it was saved before the given time
  * @param minLogTimeMillis no entry from {@code index} on has an earlier log time
+ * @param epoch every block of an earlier epoch was saved before the given time
+ * @param laterIndex every entry from it on has a log time of at least the given time
  */
-public record RangeStart(long index, long minLogTimeMillis) {
-    public static final RangeStart LOG_START = new RangeStart(0, 0);
+public record RangeStart(long index, long minLogTimeMillis, int epoch, long laterIndex) {
+    public static final RangeStart LOG_START = new RangeStart(0, 0, 0, Long.MAX_VALUE);
 
     private static final int UPPER_BOUND_WINDOW_COUNT = 2;
 
@@ -29,14 +31,18 @@ public record RangeStart(long index, long minLogTimeMillis) {
 
     public static RangeStart find(HeaderSource headers, long sinceMillis)
             throws IOException, VerificationException, InterruptedException {
-        RangeStart start = new RangeStart(0, sinceMillis);
+        RangeStart start = new RangeStart(0, sinceMillis, 0, 0);
         // Log time changes only with the window, so each step after the first goes back by at least one window.
         for (int step = 0; step <= UPPER_BOUND_WINDOW_COUNT; step++) {
             BlockHeader header = start.minLogTimeMillis == 0 ? null : headers.findLastBefore(start.minLogTimeMillis);
             if (header == null) {
-                return LOG_START;
+                return new RangeStart(0, 0, 0, start.laterIndex);
             }
-            start = new RangeStart(header.treeSize(), header.summary().timeMillis());
+            start = new RangeStart(
+                    header.treeSize(),
+                    header.summary().timeMillis(),
+                    header.epoch(),
+                    step == 0 ? header.treeSize() : start.laterIndex);
         }
         return start;
     }

@@ -3,6 +3,7 @@ package org.balvane.auditlog.client.lookup;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.balvane.auditlog.client.EntryMetadata;
 import org.balvane.auditlog.client.LogEntry;
@@ -17,6 +18,7 @@ import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardSearch {
     /** An entry can be a thousand times longer once it is opened, so only this many are open at a time. */
     private static final int CHUNK_ENTRY_COUNT = 128;
+
+    /** The source whose exclusion takes the possible losses of disaster recoveries out of the scope. */
+    private static final String RECOVERY_SOURCE = "disaster-recovery";
 
     /** Finds the start of the entries that may have been saved at or after a time. */
     public interface StartFinder {
@@ -38,6 +43,7 @@ public final class ShardSearch {
     private final MatchCollector collector;
     private final OmissionCounter omissions;
     private final ReferencedEvents references;
+    private final Supplier<ConfigurationChain> configurations;
     private final PartJoiner joiner = new PartJoiner();
     private RangeStart start = RangeStart.LOG_START;
     private long endIndex;
@@ -56,7 +62,9 @@ public final class ShardSearch {
             EntryClassifier classifier,
             MatchCollector collector,
             OmissionCounter omissions,
-            ReferencedEvents references) {
+            ReferencedEvents references,
+            Supplier<ConfigurationChain> configurations) {
+        this.configurations = configurations;
         this.references = references;
         this.shard = shard;
         this.shardCount = shardCount;
@@ -97,10 +105,32 @@ public final class ShardSearch {
             throws IOException, VerificationException, InterruptedException {
         this.archiveEnd = archiveEnd;
         start = finder.findRangeStart(query.savePeriod().getSinceMillis());
-        firstUntimedIndex =
-                finder.findRangeStart(query.eventPeriod().getSinceMillis()).index();
+        RangeStart eventStart = finder.findRangeStart(query.eventPeriod().getSinceMillis());
+        firstUntimedIndex = eventStart.index();
         endIndex = treeSize;
+        reportRecoveries(Math.max(start.epoch(), eventStart.epoch()), finder);
         return start;
+    }
+
+    /** The log cannot show what a recovery has lost, so each one after {@code startEpoch} and before the range's end is an omission. */
+    private void reportRecoveries(int startEpoch, StartFinder finder)
+            throws IOException, VerificationException, InterruptedException {
+        if (omissions.isExcluded(Caveat.create(Kind.LOST, RECOVERY_SOURCE, null))) {
+            return;
+        }
+        ConfigurationChain chain = configurations.get();
+        for (int epoch = startEpoch + 1; epoch <= chain.findRecoveryEpoch(shard); epoch++) {
+            RecoveryPoint point = chain.getConfiguration(epoch).extension().findRecoveryPoint(shard);
+            if (point != null
+                    && endIndex >= point.certifiedSize()
+                    && (query.savePeriod().until() == null
+                            || finder.findRangeStart(query.savePeriod().getUntilMillis())
+                                            .laterIndex()
+                                    >= point.certifiedSize())) {
+                omissions.addOmission(new Omission(
+                        Kind.LOST, null, RECOVERY_SOURCE, 0, shard, point.certifiedSize(), "epoch " + epoch));
+            }
+        }
     }
 
     /** Returns the planner for a search of this shard through a verified index. */

@@ -42,6 +42,8 @@ public final class LostReceipts {
 
     /** Must precede every other use of the store. After a crash, the next call continues. */
     public void moveToFile(Path dataDirectory) throws IOException {
+        configurations.pollNewEpochs(CHECK_INTERVAL);
+        configurations.saveNewEpochs();
         List<Integer> shards = receipts.findShardsWithLostReceipts();
         if (shards.isEmpty()) {
             return;
@@ -56,10 +58,11 @@ public final class LostReceipts {
         database.sync();
     }
 
-    /** Fails, which ends the process, once a new epoch shows a loss. */
+    /** Fails, which ends the process, once a new epoch shows a loss. It polls, because an idle gateway has no connection. */
     public void checkForever() throws InterruptedException {
         while (true) {
             Thread.sleep(CHECK_INTERVAL);
+            configurations.pollNewEpochs(CHECK_INTERVAL);
             receipts.requireNoLostReceipts();
         }
     }

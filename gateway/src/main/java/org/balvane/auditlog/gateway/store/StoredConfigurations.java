@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.json.AtomicFiles;
@@ -36,6 +38,15 @@ public final class StoredConfigurations {
             longest = known.getEpoch() > longest.getEpoch() ? known : longest;
         }
         return longest;
+    }
+
+    /** Asks one node for new epochs, and waits at most {@code timeout} for its answer. */
+    void pollNewEpochs(Duration timeout) {
+        clients.getFirst()
+                .pollConfigurations()
+                .thenAccept(_ -> {})
+                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     synchronized void saveNewEpochs() {

@@ -53,6 +53,31 @@ final class GatewayDisasterIT {
         }
     }
 
+    @Test
+    void idleGatewayNoticesTheLoss() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+                GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
+            Path archive = root.resolve("archive");
+            waitForReceipt(gateway, "archived");
+            Auditlog.runSuccessfully(
+                    "archive",
+                    "--genesis",
+                    cluster.getDirectory().getGenesisFile(),
+                    "--archive",
+                    archive,
+                    cluster.getDirectory().getMember(0).getDataDirectory(0));
+            waitForReceipt(gateway, "lost");
+            RecoveryRunbook runbook = new RecoveryRunbook(cluster, root);
+            runbook.loseDisks(0, 1, 2, 3);
+            runbook.runOnNode(2, "import", archive).expectExitCode(0);
+
+            runbook.restartShard(2);
+
+            GatewayProcess.waitUntil(
+                    "the gateway exits", () -> gateway.readLog().contains("start it again"));
+        }
+    }
+
     private static String waitForReceipt(GatewayProcess gateway, String data) throws Exception {
         GatewayProcess.waitUntil(
                 data + " is saved", () -> postRecord(gateway, data).statusCode() / 100 == 2);

@@ -98,14 +98,14 @@ class CodedDisasterIT {
                         .output())
                 .hasLineCount(BATCH_ENTRY_COUNT);
         assertThat(readLog().expectExitCode(2).errors()).contains("could not rebuild heights 1 to");
-        assertThat(runSuccessfully(
+        assertThat(Auditlog.run(
                         "verify",
                         "receipts",
                         "--genesis",
                         path.getGenesisFile(),
                         directory.resolve("old.jsonl"),
-                        directory.resolve("new.jsonl")))
-                .contains("LOST: " + BATCH_ENTRY_COUNT + " of them");
+                        directory.resolve("new.jsonl")).expectExitCode(1).errors())
+                .contains("LOST: " + BATCH_ENTRY_COUNT + " of the ");
         cluster = LocalCluster.open(path.path(), LaunchHooks.NONE);
         cluster.stop(cluster.getNodes());
         assertThat(Auditlog.run(

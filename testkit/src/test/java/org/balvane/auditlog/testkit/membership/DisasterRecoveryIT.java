@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.membership;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
 
@@ -101,6 +102,7 @@ class DisasterRecoveryIT {
                         .expectExitCode(1)
                         .errors())
                 .contains("proof of a loss: index 100 ");
+        assertClientsReportTheLoss(lost, after);
         cluster.stop(cluster.getNodes());
         assertThat(runSuccessfully(
                         "audit",
@@ -113,6 +115,24 @@ class DisasterRecoveryIT {
                         after,
                         getMember(2).getDataDirectory(0)))
                 .contains("size 200,", "restarts after a disaster");
+    }
+
+    private void assertClientsReportTheLoss(Path lost, Path after) throws Exception {
+        String client = "--client=" + getMember(0).getClientFile();
+        Path mixed = Files.writeString(
+                directory.resolve("mixed.jsonl"), Files.readString(after) + Files.readString(lost));
+        Auditlog.Result resumed = Auditlog.run(
+                "append", client, "--key=patient", "--resume", "--receipts", lost, directory.resolve("lost.txt"));
+        Auditlog.Result read = Auditlog.run("read", client, "--shard=0", "--receipts", mixed);
+        Auditlog.Result lookup = Auditlog.run("lookup", client, "--key=patient");
+
+        assertThat(List.of(resumed.exitCode(), read.exitCode(), lookup.exitCode()))
+                .containsExactly(1, 1, 2);
+        assertThat(resumed.errors()).contains("lost 100 saved entries of this append, from line 1 to line 100");
+        assertThat(read.errors()).contains("proof of a loss");
+        assertThat(lookup.output()).contains("\"kind\":\"lost\"");
+        runSuccessfully("lookup", client, "--key=patient", "--exclude-source=disaster-recovery");
+        runSuccessfully("lookup", client, "--key=patient", "--saved-until=1970-01-01T00:00Z");
     }
 
     /** Appends 100 entries, and returns their receipts. */
