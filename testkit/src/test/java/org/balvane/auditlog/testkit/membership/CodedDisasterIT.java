@@ -99,12 +99,14 @@ class CodedDisasterIT {
                 .hasLineCount(BATCH_ENTRY_COUNT);
         assertThat(readLog().expectExitCode(2).errors()).contains("could not rebuild heights 1 to");
         assertThat(Auditlog.run(
-                        "verify",
-                        "receipts",
-                        "--genesis",
-                        path.getGenesisFile(),
-                        directory.resolve("old.jsonl"),
-                        directory.resolve("new.jsonl")).expectExitCode(1).errors())
+                                "verify",
+                                "receipts",
+                                "--genesis",
+                                path.getGenesisFile(),
+                                directory.resolve("old.jsonl"),
+                                directory.resolve("new.jsonl"))
+                        .expectExitCode(1)
+                        .errors())
                 .contains("LOST: " + BATCH_ENTRY_COUNT + " of the ");
         cluster = LocalCluster.open(path.path(), LaunchHooks.NONE);
         cluster.stop(cluster.getNodes());

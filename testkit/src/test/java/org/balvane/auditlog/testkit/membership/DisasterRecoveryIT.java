@@ -1,12 +1,12 @@
 package org.balvane.auditlog.testkit.membership;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
@@ -119,8 +119,8 @@ class DisasterRecoveryIT {
 
     private void assertClientsReportTheLoss(Path lost, Path after) throws Exception {
         String client = "--client=" + getMember(0).getClientFile();
-        Path mixed = Files.writeString(
-                directory.resolve("mixed.jsonl"), Files.readString(after) + Files.readString(lost));
+        Path mixed =
+                Files.writeString(directory.resolve("mixed.jsonl"), Files.readString(after) + Files.readString(lost));
         Auditlog.Result resumed = Auditlog.run(
                 "append", client, "--key=patient", "--resume", "--receipts", lost, directory.resolve("lost.txt"));
         Auditlog.Result read = Auditlog.run("read", client, "--shard=0", "--receipts", mixed);
