@@ -40,10 +40,11 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
 import tools.jackson.databind.JsonNode;
 
-/** Continues everything that an earlier release left behind in a crash. testkit/fixtures/create writes the fixtures. */
+/** Continues everything that an earlier release left behind in a crash. The scripts in testkit/fixtures write them. */
 @Timeout(600)
 final class UpgradeIT {
     private static final Path ROOT = Path.of(System.getProperty("auditlog.root"));
+    private static final Path CODED_FIXTURES = ROOT.resolve("testkit/fixtures/coded");
     private static final List<String> SEAL_VERSION_1_FIXTURES = List.of("3c921f4.tar.gz", "95175ef4.tar.gz");
     private static final int MEMBER_COUNT = 4;
     private static final int SHARD_COUNT = 2;
@@ -57,7 +58,13 @@ final class UpgradeIT {
     private LocalCluster cluster;
 
     static List<Path> listFixtures() throws IOException {
-        return listFiles(ROOT.resolve("testkit/fixtures"), ".tar.gz");
+        return listFiles(ROOT.resolve("testkit/fixtures"), ".tar.gz").stream()
+                .filter(file -> !file.startsWith(CODED_FIXTURES))
+                .toList();
+    }
+
+    static List<Path> listCodedFixtures() throws IOException {
+        return listFiles(CODED_FIXTURES, ".tar.gz");
     }
 
     @ParameterizedTest
@@ -73,13 +80,7 @@ final class UpgradeIT {
         auditWithReceipts(directory.resolve("archive"));
         auditWithReceipts(getMember(1).path());
 
-        // Genesis fixes the ports, so checkouts on one machine take turns.
-        try (FileChannel lock = FileChannel.open(
-                        Path.of(
-                                System.getProperty("java.io.tmpdir"),
-                                "auditlog-fixture-ports-" + System.getProperty("user.name")),
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.WRITE);
+        try (FileChannel lock = openPortLockFile();
                 FileLock _ = lock.lock();
                 LocalCluster _ = cluster) {
             startNodes(cluster.getNodes());
@@ -98,6 +99,84 @@ final class UpgradeIT {
         }
         auditWithReceipts(directory.resolve("archive"));
         auditWithReceipts(getMember(1).path());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCodedFixtures")
+    void codedHistoryAPendingChangeAGatewayPairAndACursorContinue(Path fixture) throws Exception {
+        Commands.runSuccessfully(directory, "tar", "-xzf", fixture.toString(), "-C", directory.toString());
+        cluster = LocalCluster.open(directory.resolve("cluster"), LaunchHooks.NONE);
+        renewExpiringCertificates();
+        String client = "--client=" + getMember(0).getClientFile();
+        List<NodeId> nodes = cluster.selectNodes(node -> node.member() < MEMBER_COUNT);
+
+        try (FileChannel lock = openPortLockFile();
+                FileLock _ = lock.lock();
+                LocalCluster _ = cluster) {
+            cluster.start(nodes);
+            assertThat(cluster.waitUntilReady(nodes, READY_TIMEOUT)).isEmpty();
+            List<JsonNode> stored = parseLines(Files.readString(directory.resolve("expected/shard-0.jsonl")));
+            List<JsonNode> entries = parseLines(Auditlog.runSuccessfully("read", client, "--shard=0", "--from=20"));
+            assertThat(entries.subList(0, stored.size()))
+                    .zipSatisfy(
+                            stored,
+                            (entry, expected) -> assertThat(entry.properties()).containsAll(expected.properties()));
+            assertThat(parseLines(
+                            Auditlog.runSuccessfully("export", client, "--cursor", directory.resolve("cursor.json"))))
+                    .hasSize(20)
+                    .isEqualTo(entries.subList(stored.size(), entries.size()));
+            retryAtBothGateways();
+            activatePendingChange(client);
+            cluster.stop(nodes);
+        }
+        runWithGenesis(Stream.of(
+                        Stream.of("audit"),
+                        nodes.stream().map(node -> getMember(node.member()).getDataDirectory(0)),
+                        listFiles(directory.resolve("receipts"), ".jsonl").stream()
+                                .map(file -> "--receipts=" + file))
+                .flatMap(arguments -> arguments));
+    }
+
+    /** Each gateway of the pair has saved one request. */
+    private void retryAtBothGateways() throws Exception {
+        for (int member = 0; member < 2; member++) {
+            String entry = "request-" + member;
+            JsonNode stored = GatewayProcess.JSON.readTree(directory.resolve("receipts/http-" + entry + ".jsonl"));
+            try (GatewayProcess gateway = new GatewayProcess(cluster, member).start()) {
+                HttpResponse<String> response =
+                        gateway.post("/v1/entries", entry, "Routing-Key", "http", "Idempotency-Key", entry);
+                assertThat(response.statusCode()).as(response.body()).isEqualTo(201);
+                assertThat(GatewayProcess.JSON.readTree(response.body()).get("index"))
+                        .isEqualTo(stored.get("index"));
+            }
+        }
+    }
+
+    private void activatePendingChange(String client) throws Exception {
+        MemberDirectory newcomer = new MemberDirectory(directory.resolve("newcomer"));
+        runWithGenesis(Stream.of("member", "join", "--directory", newcomer.path()));
+        Process process = Auditlog.createProcess("node", "--config", newcomer.getNodeSettingsFile(0))
+                .redirectErrorStream(true)
+                .redirectOutput(newcomer.getLogFile(0).toFile())
+                .start();
+        try {
+            GatewayProcess.waitUntil(
+                    "the pending change has activated",
+                    () -> cluster.getProbe(new NodeId(0, 0)).readMetricValues().get("auditlog_epoch") == 2);
+            Auditlog.runSuccessfully("read", client, "--shard=0", "--from=20", "--node=" + MEMBER_COUNT);
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Genesis fixes the ports, so checkouts on one machine take turns. */
+    private static FileChannel openPortLockFile() throws IOException {
+        return FileChannel.open(
+                Path.of(
+                        System.getProperty("java.io.tmpdir"),
+                        "auditlog-fixture-ports-" + System.getProperty("user.name")),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
     }
 
     private void checkStoredEntries(boolean hasSealVersion1) throws Exception {
