@@ -116,7 +116,7 @@ final class UpgradeIT {
             cluster.start(nodes);
             assertThat(cluster.waitUntilReady(nodes, READY_TIMEOUT)).isEmpty();
             List<JsonNode> stored = parseLines(Files.readString(directory.resolve("expected/shard-0.jsonl")));
-            List<JsonNode> entries = parseLines(Auditlog.runSuccessfully("read", client, "--shard=0", "--from=20"));
+            List<JsonNode> entries = parseLines(Auditlog.runSuccessfully("read", client, "--shard=0", "--from=600"));
             assertThat(entries.subList(0, stored.size()))
                     .zipSatisfy(
                             stored,
@@ -163,7 +163,7 @@ final class UpgradeIT {
             GatewayProcess.waitUntil(
                     "the pending change has activated",
                     () -> cluster.getProbe(new NodeId(0, 0)).readMetricValues().get("auditlog_epoch") == 2);
-            Auditlog.runSuccessfully("read", client, "--shard=0", "--from=20", "--node=" + MEMBER_COUNT);
+            Auditlog.runSuccessfully("read", client, "--shard=0", "--from=600", "--node=" + MEMBER_COUNT);
         } finally {
             process.destroyForcibly().waitFor();
         }
