@@ -57,7 +57,9 @@ public final class CopyMarker {
     public void confirmRestore() throws IOException {
         try (DirectoryLock _ = DirectoryLock.acquireForOperator(layout)) {
             AtomicFiles.write(layout.getRestoreRecord(), "");
-            disk.delete(layout.getRestartOrder());
+            for (Path order : layout.listOperatorOrders()) {
+disk.delete(order);
+}
             write();
         }
     }

@@ -41,6 +41,11 @@ record DataLayout(Path directory) {
         return directory.resolve("restart");
     }
 
+    /** The operator may have withdrawn these since a copy was taken, so they never outlast a restore. */
+    List<Path> listOperatorOrders() {
+        return List.of(getRestartOrder(), directory.resolve(LogStore.UPGRADE_CONSENT_FILE_NAME));
+    }
+
     Path getSealRequestFile() {
         return directory.resolve("seal-request");
     }

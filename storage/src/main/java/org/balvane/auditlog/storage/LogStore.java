@@ -35,6 +35,8 @@ public final class LogStore implements Closeable {
     public static final int MIN_SEGMENT_BYTES = 16 * 1024;
     public static final int MAX_SEGMENT_BYTES = 512 * 1024 * 1024;
 
+    public static final String UPGRADE_CONSENT_FILE_NAME = "upgrade-consent";
+
     /** These two bound the memory of the open segment's index. */
     static final int MAX_SEGMENT_ENTRY_COUNT = 192 * 1024;
 

@@ -84,7 +84,9 @@ final class Recovery {
             disk.delete(layout.getRestoreRecord());
         }
         if (generation.isOutdated()) {
-            disk.delete(layout.getRestartOrder());
+            for (Path order : layout.listOperatorOrders()) {
+disk.delete(order);
+}
             generation.adoptRecord();
         }
         for (Path path : unreadable) {

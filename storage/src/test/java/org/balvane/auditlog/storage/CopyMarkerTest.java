@@ -73,6 +73,15 @@ class CopyMarkerTest {
     }
 
     @Test
+    void restoreEndsTheConsentToAnUpgrade() throws Exception {
+        runShell("touch data/upgrade-consent");
+
+        marker.confirmRestore();
+
+        assertThat(data.resolve("upgrade-consent")).doesNotExist();
+    }
+
+    @Test
     void voteFileOfAnEarlierStartIsRefusedWithoutItsMarker() throws Exception {
         runShell("cp -a data backup");
         try (TestStore _ = TestStore.open(data, chain)) {

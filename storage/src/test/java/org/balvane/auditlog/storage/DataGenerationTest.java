@@ -34,9 +34,11 @@ class DataGenerationTest implements StoreListener {
     void directoryIsLostAfterTheNodeVotedFromAnother() throws Exception {
         castVote(mountPoint);
         Path order = Files.writeString(new DataLayout(volume).getRestartOrder(), "");
+        Path consent = Files.writeString(volume.resolve("upgrade-consent"), "");
 
         assertThat(isIntact(volume)).isFalse();
         assertThat(order).doesNotExist();
+        assertThat(consent).doesNotExist();
         assertThat(isIntact(mountPoint)).isTrue();
 
         castVote(volume);

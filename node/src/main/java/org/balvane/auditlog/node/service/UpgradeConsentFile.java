@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.storage.LogStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ public final class UpgradeConsentFile {
 
     /** An unreadable file counts as no consent, which only delays an upgrade. */
     public UpgradeConsentFile(Path dataDirectory) {
-        file = dataDirectory.resolve("upgrade-consent");
+        file = dataDirectory.resolve(LogStore.UPGRADE_CONSENT_FILE_NAME);
         try {
             if (Files.exists(file)) {
                 consent = Decoder.decode(Bytes.fromBase64(Files.readString(file)), UpgradeConsent::readFrom);
