@@ -58,8 +58,8 @@ public final class CopyMarker {
         try (DirectoryLock _ = DirectoryLock.acquireForOperator(layout)) {
             AtomicFiles.write(layout.getRestoreRecord(), "");
             for (Path order : layout.listOperatorOrders()) {
-disk.delete(order);
-}
+                disk.delete(order);
+            }
             write();
         }
     }

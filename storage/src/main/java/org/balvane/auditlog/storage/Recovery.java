@@ -85,8 +85,8 @@ final class Recovery {
         }
         if (generation.isOutdated()) {
             for (Path order : layout.listOperatorOrders()) {
-disk.delete(order);
-}
+                disk.delete(order);
+            }
             generation.adoptRecord();
         }
         for (Path path : unreadable) {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.storage.LogStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.storage.LogStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
