@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +16,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Release;
-import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -27,10 +25,10 @@ import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Takes a cluster of the {@link PreviousRelease} to this one, one member at a time, while clients of both releases append. */
@@ -54,19 +52,16 @@ final class RollingUpgradeIT implements LaunchHooks {
         return Optional.of(upgradedMembers.contains(node.member()) ? CURRENT_PROGRAM : previousProgram);
     }
 
-    @BeforeEach
-    void startPreviousRelease() throws Exception {
+    private void startPreviousRelease(int ledgerVersion) throws Exception {
         previousProgram = PreviousRelease.buildProgram();
-        int basePort = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(MEMBER_COUNT, SHARD_COUNT));
-        Commands.runSuccessfully(
-                directory,
-                previousProgram.toString(),
-                "cluster",
-                "generate",
-                "--directory=cluster",
-                "--members=" + MEMBER_COUNT,
-                "--shards=" + SHARD_COUNT,
-                "--base-port=" + basePort);
+        HostAssignment hosts = HostAssignment.createLoopback(MEMBER_COUNT, SHARD_COUNT);
+        ClusterGenerator.generate(
+                directory.resolve("cluster"),
+                hosts,
+                ClusterGenerator.findFreeBasePort(hosts),
+                List.of(),
+                List.of(),
+                ledgerVersion);
         cluster = LocalCluster.open(directory.resolve("cluster"), this);
         startNodes(cluster.getNodes());
     }
@@ -79,10 +74,11 @@ final class RollingUpgradeIT implements LaunchHooks {
         }
     }
 
-    @Test
-    void everyReceiptOutlastsUpgradesRollbacksAndTheActivation() throws Exception {
-        int initialVersion = LedgerVersion.readInitialVersion(
-                GenesisFile.read(getGenesisFile()).getNewest());
+    /** The previous release may run either of its last two ledger versions. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void everyReceiptOutlastsUpgradesRollbacksAndTheActivation(int initialVersion) throws Exception {
+        startPreviousRelease(initialVersion);
         startAppend(previousProgram, 0, 0);
         startAppend(CURRENT_PROGRAM, 1, 1);
         waitForReceipts();
@@ -145,21 +141,13 @@ final class RollingUpgradeIT implements LaunchHooks {
         startNodes(listNodes(member));
     }
 
-    /**
-     * A node counts a message that its release cannot decode as malformed, and a file that it cannot read as damage. The only such
-     * message allowed is a client's optional load query to the previous release.
-     */
+    /** A node counts a message that its release cannot decode as malformed, and a file that it cannot read as damage. */
     private void stopMember(int member) throws Exception {
         for (NodeId node : listNodes(member)) {
-            Map<String, Double> metrics = cluster.getProbe(node).readMetricValues();
-            assertThat(metrics).as("the metrics of %s", node).containsEntry("auditlog_damage_reports_total", 0.0);
-            long queryCount = 0;
-            for (SteadyAppend append : appends) {
-                queryCount += upgradedMembers.contains(member) ? 0 : append.countLoadQueries(node);
-            }
-            assertThat(metrics.get("auditlog_transport_malformed_messages_total"))
-                    .as("the malformed messages of %s", node)
-                    .isLessThanOrEqualTo((double) queryCount);
+            assertThat(cluster.getProbe(node).readMetricValues())
+                    .as("the metrics of %s", node)
+                    .containsEntry("auditlog_damage_reports_total", 0.0)
+                    .containsEntry("auditlog_transport_malformed_messages_total", 0.0);
         }
         cluster.stop(listNodes(member));
     }

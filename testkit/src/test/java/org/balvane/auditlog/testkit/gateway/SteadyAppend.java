@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.balvane.auditlog.launcher.NodeId;
 
 /** An {@code append} process of any release, which gets a line at a fixed interval until {@link #finish}. */
 final class SteadyAppend implements AutoCloseable {
@@ -38,11 +37,6 @@ final class SteadyAppend implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        builder.environment()
-                .merge(
-                        "AUDITLOG_JAVA_OPTIONS",
-                        "-Dorg.slf4j.simpleLogger.log.org.balvane.auditlog.client.NodeLoadQuery=debug",
-                        (inherited, added) -> inherited + " " + added);
         process = builder.start();
         Thread.ofPlatform().daemon().start(writer);
     }
@@ -58,14 +52,6 @@ final class SteadyAppend implements AutoCloseable {
         try (Stream<String> lines = Files.lines(receiptFile)) {
             return lines.count();
         }
-    }
-
-    /** Returns how many connections it has opened to ask {@code node} for its load, which it does when receipts are late. */
-    long countLoadQueries(NodeId node) throws IOException {
-        String message = "asking member " + node.member() + " in shard " + node.shard() + " for its load";
-        return Files.readAllLines(logFile).stream()
-                .filter(line -> line.endsWith(message))
-                .count();
     }
 
     /** Ends the input, asserts that each line has a receipt, and returns their count. */
