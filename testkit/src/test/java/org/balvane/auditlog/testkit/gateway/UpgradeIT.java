@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.storage.CopyMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -70,9 +71,7 @@ final class UpgradeIT {
     @ParameterizedTest
     @MethodSource("listFixtures")
     void storedDataOpensWholeAndTakesAppends(Path fixture) throws Exception {
-        Commands.runSuccessfully(directory, "tar", "-xzf", fixture.toString(), "-C", directory.toString());
-        cluster = LocalCluster.open(directory.resolve("cluster"), LaunchHooks.NONE);
-        renewExpiringCertificates();
+        unpackCluster(fixture);
         restoreCursorInode();
         List<Path> receipts = listFiles(directory.resolve("receipts"), ".jsonl");
         assertThat(runWithGenesis(Stream.concat(Stream.of("verify", "receipts"), receipts.stream())))
@@ -104,9 +103,7 @@ final class UpgradeIT {
     @ParameterizedTest
     @MethodSource("listCodedFixtures")
     void codedHistoryAPendingChangeAGatewayPairAndACursorContinue(Path fixture) throws Exception {
-        Commands.runSuccessfully(directory, "tar", "-xzf", fixture.toString(), "-C", directory.toString());
-        cluster = LocalCluster.open(directory.resolve("cluster"), LaunchHooks.NONE);
-        renewExpiringCertificates();
+        unpackCluster(fixture);
         String client = "--client=" + getMember(0).getClientFile();
         List<NodeId> nodes = cluster.selectNodes(node -> node.member() < MEMBER_COUNT);
 
@@ -135,6 +132,16 @@ final class UpgradeIT {
                         listFiles(directory.resolve("receipts"), ".jsonl").stream()
                                 .map(file -> "--receipts=" + file))
                 .flatMap(arguments -> arguments));
+    }
+
+    private void unpackCluster(Path fixture) throws Exception {
+        Commands.runSuccessfully(directory, "tar", "-xzf", fixture.toString(), "-C", directory.toString());
+        cluster = LocalCluster.open(directory.resolve("cluster"), LaunchHooks.NONE);
+        renewExpiringCertificates();
+        // Unpacking makes a copy, which an upgrade in place does not.
+        for (Path marker : listFiles(directory, "/copy-marker")) {
+            new CopyMarker(marker.getParent()).confirmMove();
+        }
     }
 
     /** Each gateway of the pair has saved one request. */
