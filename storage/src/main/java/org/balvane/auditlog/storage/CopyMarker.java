@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import java.time.Instant;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,6 +25,9 @@ import org.balvane.auditlog.format.json.AtomicFiles;
 public final class CopyMarker {
     private static final int LENGTH = Long.BYTES + Integer.BYTES;
 
+    /** A new directory is copied to its machine. A later copy may instead replace a machine that has voted. */
+    private static final Duration INSTALLATION_PERIOD = Duration.ofDays(1);
+
     private final Disk disk = new Disk();
     private final DataLayout layout;
 
@@ -32,12 +37,23 @@ public final class CopyMarker {
 
     /** Throws {@link FormatException} if the directory is a copy. One without a readable marker, as of an earlier release, passes. */
     public void checkOriginal() throws IOException {
+        if (isLateCopyOfNewDirectory()) {
+            throw new FormatException(layout.directory()
+                    + " is a copy of a directory that --new-cluster created over a day ago, so it lacks any votes that this node has cast."
+                    + " Run 'auditlog data moved --config NODE_TOML' if this node has never run on any machine,"
+                    + " or else 'auditlog data restored --config NODE_TOML'");
+        }
         if (isCopy(layout.getCopyMarker(), 0) || isCopy(layout.getVoteFile(), VoteFile.LENGTH)) {
             throw new FormatException(
                     layout.directory() + " is a copy, so it may lack votes that this node has cast. Run"
                             + " 'auditlog data moved --config NODE_TOML' if the node was stopped before the copy and has not run since,"
                             + " or 'auditlog data restored --config NODE_TOML' for a backup or if you are not sure");
         }
+    }
+
+    /** Records the creation of a directory that has never been used. */
+    public void markCreation() throws IOException {
+        var _ = writeMarker(layout.getCreationMarker());
     }
 
     /** Replaces the marker by a new file, unless it shows a copy. The caller holds the directory's lock. */
@@ -64,9 +80,27 @@ public final class CopyMarker {
         }
     }
 
+    private boolean isLateCopyOfNewDirectory() throws IOException {
+        Path marker = layout.getCreationMarker();
+        if (Disk.exists(layout.getCopyMarker()) || !isCopy(marker, 0)) {
+            return false;
+        }
+        Instant createdAt =
+                Instant.EPOCH.plusNanos(readRecord(marker, 0).asByteBuffer().getLong());
+        return Instant.now().isAfter(createdAt.plus(INSTALLATION_PERIOD));
+    }
+
     private void write() throws IOException {
-        Path temporary =
-                layout.getTemporaryDirectory().resolve(layout.getCopyMarker().getFileName());
+        boolean hasBirthTimes = writeMarker(layout.getCopyMarker());
+        if (Disk.exists(layout.getVoteFile())) {
+            markVoteFile(hasBirthTimes);
+        }
+        disk.delete(layout.getCreationMarker());
+    }
+
+    /** Returns whether the file system has birth times. */
+    private boolean writeMarker(Path marker) throws IOException {
+        Path temporary = layout.getTemporaryDirectory().resolve(marker.getFileName());
         disk.delete(temporary);
         boolean hasBirthTimes;
         try (FileChannel channel = disk.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
@@ -79,10 +113,8 @@ public final class CopyMarker {
             AtomicFiles.copyOwner(layout.directory(), temporary);
             channel.force(true);
         }
-        disk.publish(temporary, layout.getCopyMarker());
-        if (Disk.exists(layout.getVoteFile())) {
-            markVoteFile(hasBirthTimes);
-        }
+        disk.publish(temporary, marker);
+        return hasBirthTimes;
     }
 
     /** Each start creates a vote file without a birth time. Without {@code hasBirthTimes}, this only removes that of its original. */
@@ -122,7 +154,7 @@ public final class CopyMarker {
         return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
     }
 
-    private static Bytes encodeTime(long timeNanos) {
+    static Bytes encodeTime(long timeNanos) {
         Bytes time = new Encoder().writeI64(timeNanos).toBytes();
         return Bytes.wrap(ByteBuffer.allocate(LENGTH)
                 .put(time.asByteBuffer())

@@ -27,6 +27,11 @@ record DataLayout(Path directory) {
         return directory.resolve("copy-marker");
     }
 
+    /** Like the copy marker, for the time before the first start. */
+    Path getCreationMarker() {
+        return directory.resolve("creation-marker");
+    }
+
     Path getGenerationFile() {
         return directory.resolve("generation");
     }

@@ -7,7 +7,8 @@
  *
  * <p>{@code copy-marker} holds its own birth time ({@code i64} nanoseconds and their CRC-32C), which a copy changes
  * and a reboot, remount, rename or {@code chown} does not. The node replaces it at its start, at its stop and every 5
- * s. {@code votes} ends with such a record of its own.
+ * s. {@code votes} ends with such a record of its own. {@code creation-marker} is such a file from the creation of
+ * the directory until its first start.
  *
  * <p>{@code generation} holds the genesis hash, a growing {@code i64} and their CRC-32C. So does the node's file in
  * {@code generations/} beside the genesis file, which is written second.

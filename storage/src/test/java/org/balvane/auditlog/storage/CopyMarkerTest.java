@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import java.util.concurrent.TimeUnit;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,6 +72,25 @@ class CopyMarkerTest {
         runShell(command);
 
         assertThatCode(marker::renew).doesNotThrowAnyException();
+    }
+
+    @Test
+    void copyOfANewDirectoryPassesOnlyOnItsFirstDay() throws Exception {
+        LogStore.initialize(root.resolve("new"), TestChain.ORIGIN, TestStore.MEMBER);
+        new CopyMarker(root.resolve("new")).markCreation();
+        waitForClockTick();
+        runShell("cp -a new copy");
+        CopyMarker copy = new CopyMarker(root.resolve("copy"));
+        assertThatCode(copy::checkOriginal).doesNotThrowAnyException();
+
+        long createdNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - TimeUnit.HOURS.toNanos(25);
+        Files.write(
+                root.resolve("copy/creation-marker"),
+                CopyMarker.encodeTime(createdNanos).toByteArray());
+        assertThatThrownBy(copy::checkOriginal).hasMessageContaining("--new-cluster created over a day ago");
+
+        copy.confirmMove();
+        assertThatCode(copy::checkOriginal).doesNotThrowAnyException();
     }
 
     @Test

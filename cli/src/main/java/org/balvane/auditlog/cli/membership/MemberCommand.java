@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.storage.CopyMarker;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -105,6 +106,7 @@ public final class MemberCommand {
             Path data = directory.readDataDirectory(shard);
             if (newCluster && !(isRepeated && isInitialized(data, chain.getOrigin(shard), number))) {
                 LogStore.initialize(data, chain.getOrigin(shard), number);
+                new CopyMarker(data).markCreation();
             }
             printLine(directory.getNodeSettingsFile(shard));
         }
