@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.storage.CopyMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,6 +25,7 @@ import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.LookupOutput;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
