@@ -55,8 +55,8 @@ paths:
         - name: record_pointer
           in: query
           description: >-
-            A JSON Pointer to a string that holds JSON text, for a shipper that wraps each line. key_pointer
-            then applies to that text. The whole record is saved.
+            A JSON Pointer to the string or object in which a shipper wraps each record. That value may then be an
+            audit event, and key_pointer applies to it. The whole record is saved.
           schema: {type: string, example: /line}
         - name: on_invalid
           in: query

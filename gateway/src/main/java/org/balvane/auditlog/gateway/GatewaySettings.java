@@ -61,7 +61,17 @@ public record GatewaySettings(
             Map.entry("callers", List.of()),
             Map.entry("callers[]", Map.of("fhir_base", "")),
             Map.entry("files", List.of()),
-            Map.entry("files[]", Map.of("key_pointer", "", "fhir_base", "", "allow_network_file_system", false)));
+            Map.entry(
+                    "files[]",
+                    Map.of(
+                            "key_pointer",
+                            "",
+                            "record_pointer",
+                            "",
+                            "fhir_base",
+                            "",
+                            "allow_network_file_system",
+                            false)));
 
     public record Http(String host, int port, boolean useTls, int maxConnections, int timeoutSeconds) {
         public Http {
@@ -120,6 +130,7 @@ public record GatewaySettings(
      * The files in {@code directory} whose names match the glob {@code pattern}.
      *
      * @param keyPointer the JSON Pointer of each record's routing keys, or empty
+     * @param recordPointer the JSON Pointer at which each line wraps its record, or empty
      * @param fhirBase as for a {@link Caller}
      */
     public record FileSource(
@@ -128,23 +139,31 @@ public record GatewaySettings(
             String pattern,
             LogFormat format,
             String keyPointer,
+            String recordPointer,
             String fhirBase,
             boolean allowNetworkFileSystem) {
         public FileSource {
             checkFhirBase("files", fhirBase);
-            if (!keyPointer.isEmpty() && (format == LogFormat.CSVLOG || !keyPointer.startsWith("/"))) {
-                throw new FormatException("files.key_pointer is '" + keyPointer
-                        + "'; expected a JSON Pointer such as /patient/id, and a format other than csvlog");
-            }
+            checkPointer("key_pointer", keyPointer, format);
+            checkPointer("record_pointer", recordPointer, format);
         }
 
         public FileSource(String name, String directory, String pattern, LogFormat format) {
-            this(name, directory, pattern, format, "", "", false);
+            this(name, directory, pattern, format, "", "", "", false);
         }
 
         public RecordRouter createRouter() {
             return RecordRouter.create(
-                    keyPointer.isEmpty() ? null : JsonPointer.compile(keyPointer), PatientId.normalizeServer(fhirBase));
+                    keyPointer.isEmpty() ? null : JsonPointer.compile(keyPointer),
+                    recordPointer.isEmpty() ? null : JsonPointer.compile(recordPointer),
+                    PatientId.normalizeServer(fhirBase));
+        }
+
+        private static void checkPointer(String name, String pointer, LogFormat format) {
+            if (!pointer.isEmpty() && (format == LogFormat.CSVLOG || !pointer.startsWith("/"))) {
+                throw new FormatException("files." + name + " is '" + pointer
+                        + "'; expected a JSON Pointer such as /patient/id, and a format other than csvlog");
+            }
         }
     }
 

@@ -14,7 +14,6 @@ import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.EventReference;
 import org.balvane.auditlog.client.event.Extraction;
-import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
@@ -31,9 +30,12 @@ import tools.jackson.databind.JsonNode;
  * several events. Thread-safe.
  *
  * @param keyPointer selects further keys in JSON, or null
+ * @param recordPointer selects the content of a shipper's JSON, or null
  */
 public record RecordRouter(
-        Function<Bytes, Extraction> extractor, @Nullable JsonPointer keyPointer) {
+        Function<Bytes, Extraction> extractor,
+        @Nullable JsonPointer keyPointer,
+        @Nullable JsonPointer recordPointer) {
     public static final RecordRouter DEFAULT = create(null, null);
 
     /** Up to this, an event is copied under each further patient's key, so that an index finds it in one step. */
@@ -81,6 +83,21 @@ public record RecordRouter(
      */
     public record Routing(List<Part> parts, List<String> missingKeys) {}
 
+    public RecordRouter(Function<Bytes, Extraction> extractor, @Nullable JsonPointer keyPointer) {
+        this(extractor, keyPointer, null);
+    }
+
+    /** Like {@link #create(JsonPointer, String)}, for records that wrap their content at {@code recordPointer} unless that is null. */
+    public static RecordRouter create(
+            @Nullable JsonPointer keyPointer, @Nullable JsonPointer recordPointer, @Nullable String fhirServer) {
+        return recordPointer == null
+                ? create(keyPointer, fhirServer)
+                : new RecordRouter(
+                        record -> EventExtractor.extractWrappedEvents(record, recordPointer, fhirServer),
+                        keyPointer,
+                        recordPointer);
+    }
+
     /** {@code fhirServer} is the normalized server that relative references mean, or null. */
     public static RecordRouter create(@Nullable JsonPointer keyPointer, @Nullable String fhirServer) {
         return new RecordRouter(record -> EventExtractor.extractEvents(record, fhirServer), keyPointer);
@@ -118,7 +135,6 @@ public record RecordRouter(
             keys.forEach(unusedKeys::remove);
             List<Bytes> distinctKeys = keys.size() < 2 ? keys : List.copyOf(new LinkedHashSet<>(keys));
             boolean isEvent = extraction.isComplete()
-                    && extraction.isSplittable()
                     && parts.size() < extraction.events().size();
             parts.add(new Part(
                     content,
@@ -152,11 +168,8 @@ public record RecordRouter(
     }
 
     private static List<AuditEvent> listContents(Bytes record, Extraction extraction) {
-        if (extraction.events().isEmpty() || !extraction.isSplittable()) {
-            List<PatientId> patients = extraction.events().stream()
-                    .flatMap(event -> event.patients().stream())
-                    .toList();
-            return List.of(new AuditEvent(List.of(record), record, patients));
+        if (extraction.events().isEmpty()) {
+            return List.of(new AuditEvent(List.of(record), record, List.of()));
         }
         return Stream.concat(extraction.events().stream(), extraction.remainders().stream())
                 .toList();
@@ -165,7 +178,7 @@ public record RecordRouter(
     private List<Bytes> selectKeysOfPart(AuditEvent content, Consumer<String> missingKeys) {
         JsonNode value;
         try {
-            value = JsonRecords.parse(content.resource().length() == 0 ? content.data() : content.resource());
+            value = JsonRecords.parse(content.resource());
         } catch (FormatException _) {
             return new ArrayList<>();
         }

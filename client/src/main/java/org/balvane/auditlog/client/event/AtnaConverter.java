@@ -1,6 +1,9 @@
 package org.balvane.auditlog.client.event;
 
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -11,13 +14,23 @@ import tools.jackson.databind.node.ObjectNode;
 /** Maps an ATNA AuditMessage to an AuditEvent of FHIR R4, by the DICOM mapping of that resource. */
 final class AtnaConverter {
     private static final String TERMINOLOGY = "http://terminology.hl7.org/CodeSystem/";
+    private static final String EXTENSIONS = "http://hl7.org/fhir/StructureDefinition/";
+    private static final Pattern OID = Pattern.compile("[0-2](?:\\.\\d++)++");
     private static final Map<String, String> SYSTEMS_BY_NAME = Map.of(
             "DCM", "http://dicom.nema.org/resources/ontology/DCM", "IHE Transactions", "urn:ihe:event-type-code");
 
+    /** The elements of a participant object that R4 has only as extensions. */
+    private static final Map<String, String> ATTRIBUTES_BY_EXTENSION =
+            Map.of("MPPS", "UID", "Accession", "Number", "Instance", "UID", "StudyIDs", "UID");
+
     private final XMLStreamReader reader;
     private final ObjectNode event = JsonNodeFactory.instance.objectNode().put("resourceType", "AuditEvent");
-    /** The agent or entity whose children are being read. */
-    private ObjectNode participant = JsonNodeFactory.instance.objectNode();
+
+    /** The latest of each kind. A child element sets only properties of its own kind of parent, wherever it occurs. */
+    private ObjectNode agent = JsonNodeFactory.instance.objectNode();
+
+    private ObjectNode entity = JsonNodeFactory.instance.objectNode();
+    private boolean isInAgent;
 
     private AtnaConverter(XMLStreamReader reader) {
         this.reader = reader;
@@ -45,50 +58,119 @@ final class AtnaConverter {
             case "EventOutcomeDescription" -> putText(event, "outcomeDesc", reader.getElementText());
             case "PurposeOfUse" -> addConcept(event, "purposeOfEvent");
             case "ActiveParticipant" -> convertAgent();
-            case "RoleIDCode" -> addConcept(participant, "role");
-            case "AuditSourceIdentification" -> {
-                ObjectNode source = event.putObject("source");
-                putText(source, "site", getAttribute("AuditEnterpriseSiteID"));
-                putIdentifier(source, "observer", getAttribute("AuditSourceID"));
+            case "RoleIDCode" -> {
+                if (isInAgent) {
+                    addConcept(agent, "role");
+                }
             }
+            case "MediaType" -> putCoding(agent.putObject("media"));
+            case "AuditSourceIdentification" -> convertSource();
+            case "AuditSourceTypeCode" ->
+                putCoding(event.withObjectProperty("source")
+                        .withArrayProperty("type")
+                        .addObject());
             case "ParticipantObjectIdentification" -> convertEntity();
-            case "ParticipantObjectName" -> putText(participant, "name", reader.getElementText());
-            case "ParticipantObjectQuery" -> putText(participant, "query", reader.getElementText());
+            case "ParticipantObjectIDTypeCode" ->
+                putCoding(entity.withObjectProperty("what")
+                        .withObjectProperty("identifier")
+                        .putObject("type")
+                        .putArray("coding")
+                        .addObject());
+            case "ParticipantObjectName" -> putText(entity, "name", reader.getElementText());
+            case "ParticipantObjectQuery" -> putText(entity, "query", reader.getElementText());
             case "ParticipantObjectDetail" -> {
-                ObjectNode detail = participant.withArrayProperty("detail").addObject();
+                ObjectNode detail = entity.withArrayProperty("detail").addObject();
                 putText(detail, "type", getAttribute("type"));
                 putText(detail, "valueBase64Binary", getAttribute("value"));
             }
-            default -> {}
+            case "ParticipantObjectDescription" -> convertDescription();
+            default -> convertDicomElement();
         }
     }
 
     private void convertAgent() {
-        participant = event.withArrayProperty("agent").addObject();
-        putIdentifier(participant, "who", getAttribute("UserID"));
-        putText(participant, "altId", getAttribute("AlternativeUserID"));
-        putText(participant, "name", getAttribute("UserName"));
+        isInAgent = true;
+        agent = event.withArrayProperty("agent").addObject();
+        putIdentifier(agent, "who", getAttribute("UserID"));
+        putText(agent, "altId", getAttribute("AlternativeUserID"));
+        putText(agent, "name", getAttribute("UserName"));
         // RFC 3881 makes true the default.
-        participant.put("requestor", !getAttribute("UserIsRequestor").matches("false|0"));
+        agent.put("requestor", !getAttribute("UserIsRequestor").matches("false|0"));
         if (!getAttribute("NetworkAccessPointID").isEmpty()) {
-            ObjectNode network = participant.putObject("network").put("address", getAttribute("NetworkAccessPointID"));
+            ObjectNode network = agent.putObject("network").put("address", getAttribute("NetworkAccessPointID"));
             putText(network, "type", getAttribute("NetworkAccessPointTypeCode"));
         }
     }
 
+    private void convertSource() {
+        isInAgent = false;
+        ObjectNode source = event.withObjectProperty("source");
+        putText(source, "site", getAttribute("AuditEnterpriseSiteID"));
+        if (source.has("observer")) {
+            addIdentifier(source.withObjectProperty("observer"), getAttribute("AuditSourceID"));
+        } else {
+            putIdentifier(source, "observer", getAttribute("AuditSourceID"));
+        }
+        if (!getAttribute("code").isEmpty()) {
+            putCoding(source.withArrayProperty("type").addObject());
+        }
+    }
+
     private void convertEntity() {
-        participant = event.withArrayProperty("entity").addObject();
-        putIdentifier(participant, "what", Hl7Identifiers.convertToKey(getAttribute("ParticipantObjectID")));
+        isInAgent = false;
+        entity = event.withArrayProperty("entity").addObject();
+        String id = getAttribute("ParticipantObjectID");
+        List<String> keys = Hl7Identifiers.convertToKeys(id);
+        putIdentifier(entity, "what", keys.isEmpty() ? id : keys.getFirst());
+        keys.stream().skip(1).forEach(key -> addIdentifier(entity.withObjectProperty("what"), key));
         putCode("type", "audit-entity-type", getAttribute("ParticipantObjectTypeCode"));
         putCode("role", "object-role", getAttribute("ParticipantObjectTypeCodeRole"));
+        putCode("lifecycle", "dicom-audit-lifecycle", getAttribute("ParticipantObjectDataLifeCycle"));
+        String sensitivity = getAttribute("ParticipantObjectSensitivity");
+        if (!sensitivity.isEmpty()) {
+            entity.putArray("securityLabel").addObject().put("code", sensitivity);
+        }
+    }
+
+    /** Editions of DICOM give this element either text or children. */
+    private void convertDescription() throws XMLStreamException {
+        StringBuilder text = new StringBuilder();
+        while (reader.next() != XMLStreamConstants.END_ELEMENT && !reader.isStartElement()) {
+            text.append(reader.isCharacters() ? reader.getText() : "");
+        }
+        putText(entity, "description", (entity.path("description").asString("") + " " + text));
+        if (reader.isStartElement()) {
+            convertDicomElement();
+        }
+    }
+
+    private void convertDicomElement() throws XMLStreamException {
+        String name = XmlReaders.getElementName(reader);
+        String attribute = ATTRIBUTES_BY_EXTENSION.get(name);
+        if (attribute != null && !getAttribute(attribute).isEmpty()) {
+            addExtension(entity, "auditevent-" + (name.equals("StudyIDs") ? "ParticipantObjectContainsStudy" : name))
+                    .putObject("valueIdentifier")
+                    .put("value", getAttribute(attribute));
+        } else if (name.equals("SOPClass")) {
+            if (!getAttribute("UID").isEmpty()) {
+                addExtension(entity, "auditevent-SOPClass")
+                        .putObject("valueReference")
+                        .putObject("identifier")
+                        .put("value", getAttribute("UID"));
+            }
+            if (getAttribute("NumberOfInstances").matches("\\d{1,9}")) {
+                addExtension(entity, "auditevent-NumberOfInstances")
+                        .put("valueInteger", Integer.parseInt(getAttribute("NumberOfInstances")));
+            }
+        } else if (name.equals("Encrypted") || name.equals("Anonymized")) {
+            addExtension(entity, "auditevent-" + name)
+                    .put("valueBoolean", reader.getElementText().strip().matches("true|1"));
+        }
     }
 
     private void putCode(String property, String systemName, String code) {
         if (!code.isEmpty()) {
-            participant
-                    .putObject(property)
-                    .put("system", TERMINOLOGY + systemName)
-                    .put("code", code);
+            entity.putObject(property).put("system", TERMINOLOGY + systemName).put("code", code);
         }
     }
 
@@ -99,7 +181,20 @@ final class AtnaConverter {
 
     /** DICOM and RFC 3881 name the attributes of a code differently. */
     private void putCoding(ObjectNode coding) {
-        putText(coding, "system", SYSTEMS_BY_NAME.getOrDefault(getAttribute("codeSystemName"), ""));
+        String systemName = getAttribute("codeSystemName");
+        String system = Stream.of(getAttribute("codeSystem"), systemName)
+                .map(name -> OID.matcher(name).matches() ? "urn:oid:" + name : name)
+                .filter(name -> name.matches("(?:urn|https?):\\S++"))
+                .findFirst()
+                .orElse("");
+        putText(coding, "system", SYSTEMS_BY_NAME.getOrDefault(systemName, system));
+        if (!coding.has("system") && !systemName.isEmpty()) {
+            // A system must be a URI.
+            coding.putArray("extension")
+                    .addObject()
+                    .put("url", "urn:balvane:auditlog:code-system-name")
+                    .put("valueString", systemName);
+        }
         putText(coding, "code", getAttribute("code"));
         putText(coding, "code", getAttribute("csd-code"));
         putText(coding, "display", getAttribute("originalText"));
@@ -108,11 +203,25 @@ final class AtnaConverter {
 
     private static void putIdentifier(ObjectNode owner, String property, String key) {
         if (!key.isEmpty()) {
-            int separatorIndex = key.indexOf('|');
-            ObjectNode identifier = owner.putObject(property).putObject("identifier");
-            putText(identifier, "system", key.substring(0, Math.max(separatorIndex, 0)));
-            putText(identifier, "value", key.substring(separatorIndex + 1));
+            putKey(owner.putObject(property).putObject("identifier"), key);
         }
+    }
+
+    /** A Reference has one identifier, and further ones as extensions. */
+    private static void addIdentifier(ObjectNode reference, String key) {
+        if (!key.isEmpty()) {
+            putKey(addExtension(reference, "additionalIdentifier").putObject("valueIdentifier"), key);
+        }
+    }
+
+    private static void putKey(ObjectNode identifier, String key) {
+        int separatorIndex = key.indexOf('|');
+        putText(identifier, "system", key.substring(0, Math.max(separatorIndex, 0)));
+        putText(identifier, "value", key.substring(separatorIndex + 1));
+    }
+
+    private static ObjectNode addExtension(ObjectNode owner, String name) {
+        return owner.withArrayProperty("extension").addObject().put("url", EXTENSIONS + name);
     }
 
     /** FHIR forbids empty strings. */

@@ -44,7 +44,9 @@ final class AtnaReader {
         return new AuditEvent(
                 List.of(message),
                 message,
+                List.of(),
                 null,
+                atna.time,
                 atna.time,
                 atna.patients.toList(),
                 atna.decodedText.toString(),

@@ -33,7 +33,7 @@ final class BundleSplitter {
         this.bundleServer = bundleServer;
         this.budget = budget;
         for (BundleEntry entry : entries) {
-            if (entry.resource() != null && entry.regions().isEmpty()) {
+            if (entry.resource() != null && !entry.isRegion()) {
                 if (entry.fullUrl() != null) {
                     entriesByAddress.putIfAbsent(FhirUrls.parseAddress(entry.fullUrl(), null), entry);
                 }
@@ -45,7 +45,17 @@ final class BundleSplitter {
         }
     }
 
+    static BundleSplitter create(Region.Bundle bundle, @Nullable String defaultServer, ExtractionBudget budget) {
+        String server = bundle.selfUrl() == null ? null : FhirUrls.findSearchServer(bundle.selfUrl());
+        return new BundleSplitter(bundle.entries(), server == null ? defaultServer : server, budget);
+    }
+
     AuditEvent readEvent(Bytes data, @Nullable String fullUrl) {
+        return readEvent(data, fullUrl, true);
+    }
+
+    /** Unless {@code statesEveryServer}, the data states the server only if a patient's reference depends on it. */
+    AuditEvent readEvent(Bytes data, @Nullable String fullUrl, boolean statesEveryServer) {
         String server = findServer(fullUrl);
         PatientSet patients = new PatientSet(budget, server);
         FhirResource event = FhirResource.read(data, patients);
@@ -61,22 +71,26 @@ final class BundleSplitter {
                 targetSlices.add(target.data());
             }
         }
-        EventContext context = new EventContext(server, targetSlices);
-        if (targets.isEmpty() && !patients.hasUsedDefaultServer()) {
-            return new AuditEvent(
-                    List.of(data),
-                    data,
-                    event.findId(),
-                    event.findTime(),
-                    patients.toList(),
-                    event.getDecodedText(),
-                    context);
+        boolean needsServer = server != null
+                && (patients.hasUsedDefaultServer()
+                        || (statesEveryServer
+                                && event.getReferences().stream().anyMatch(FhirUrls::isRelativeReference)));
+        List<Bytes> bundleSlices = new ArrayList<>();
+        if (needsServer || !targets.isEmpty()) {
+            bundleSlices.addAll(List.of(createBundleStart(fullUrl), data, ENTRY_END));
+            targetSlices.forEach(target -> bundleSlices.addAll(List.of(COMMA, target)));
+            bundleSlices.add(BUNDLE_END);
         }
-        List<Bytes> slices = new ArrayList<>(List.of(createBundleStart(fullUrl), data, ENTRY_END));
-        targetSlices.forEach(target -> slices.addAll(List.of(COMMA, target)));
-        slices.add(BUNDLE_END);
         return new AuditEvent(
-                slices, data, event.findId(), event.findTime(), patients.toList(), event.getDecodedText(), context);
+                bundleSlices.isEmpty() ? List.of(data) : bundleSlices,
+                data,
+                bundleSlices,
+                event.findId(),
+                event.findTime(),
+                event.findRecordedTime(),
+                patients.toList(),
+                event.getDecodedText(),
+                new EventContext(server, targetSlices));
     }
 
     /** Returns whether an event that {@link #readEvent} has returned includes {@code entry}. */

@@ -4,35 +4,38 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.event.Region.BundleEntry;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.StringNode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonPointer;
 
 /**
- * Finds the audit events of a record, and the patients and time of each. It reads FHIR's JSON and ATNA's XML, alone or inside a
- * syslog message, a Bundle, other JSON or a JSON string. The gateway selects routing keys with it, and a lookup applies it to each
- * entry that it opens, so both agree on whom an entry concerns. It accepts any bytes, and is thread-safe.
+ * Finds the audit events of a record, and the patients and time of each. It reads FHIR's JSON and ATNA's XML. An event is the entire
+ * record, the text after a syslog header, the content of a {@link DeclaredEnvelope}, or an entry of a Bundle that is one of those. Any
+ * other is a mention. The gateway selects routing keys with it, and a lookup applies it to each entry that it opens, so both agree on
+ * whom an entry concerns. It accepts any bytes, and is thread-safe.
  */
 public final class EventExtractor {
-    private static final Bytes PLACEHOLDER = Bytes.fromUtf8("null");
-
-    /** Text between events that holds no information. */
-    private static final Pattern SEPARATORS = Pattern.compile("[\\s\\[\\],\\uFEFF]*+");
+    private static final Logger LOG = LoggerFactory.getLogger(EventExtractor.class);
+    private static final Extraction NO_EVENT = new Extraction(List.of(), List.of(), List.of(), true);
+    private static final Extraction UNREADABLE = new Extraction(List.of(), List.of(), List.of(), false);
 
     /** A FHIR event without these has no JSON, HL7 or URL escape of a letter or digit, and no base64 that is decoded. */
     private static final List<String> ENCODING_MARKERS = List.of("\\u", "\\\\", "%", "\"query\"", "\"detail\"");
 
     private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^A-Za-z0-9]");
 
-    private final ExtractionBudget budget;
+    private final ExtractionBudget budget = new ExtractionBudget();
     private final @Nullable String defaultServer;
     private final List<AuditEvent> events = new ArrayList<>();
     private final List<AuditEvent> remainders = new ArrayList<>();
-    private boolean isSplittable = true;
+    private final List<AuditEvent> mentions = new ArrayList<>();
 
-    private EventExtractor(ExtractionBudget budget, @Nullable String defaultServer) {
-        this.budget = budget;
+    private EventExtractor(@Nullable String defaultServer) {
         this.defaultServer = defaultServer;
     }
 
@@ -45,17 +48,49 @@ public final class EventExtractor {
      * references mean, or null. The data of each FHIR event that depends on it states it.
      */
     public static Extraction extractEvents(Bytes record, @Nullable String defaultServer) {
-        ExtractionBudget budget = new ExtractionBudget();
-        List<Region> regions = RegionScanner.findRegions(record, budget);
-        if (regions.isEmpty()) {
-            return new Extraction(List.of(), budget.isComplete());
+        if (!EntryClass.mayHoldEvent(record)) {
+            return NO_EVENT;
         }
-        EventExtractor extractor = new EventExtractor(budget, defaultServer);
-        extractor.readContainer(record, regions, false);
-        // The events after the limit would lack the resources that they refer to.
-        return budget.isExhausted()
-                ? new Extraction(List.of(), false)
-                : new Extraction(extractor.events, extractor.remainders, extractor.isSplittable, budget.isComplete());
+        try {
+            EventExtractor extractor = new EventExtractor(defaultServer);
+            DeclaredEnvelope envelope = DeclaredEnvelope.parse(record);
+            if (!(envelope == null ? extractor.tryReadRecord(record) : extractor.tryReadEnvelope(record, envelope))) {
+                extractor = new EventExtractor(defaultServer);
+                extractor.readMentions(record);
+            }
+            // The events after the limit would lack the resources that they refer to.
+            return extractor.budget.isExhausted()
+                    ? UNREADABLE
+                    : new Extraction(
+                            extractor.events, extractor.remainders, extractor.mentions, extractor.budget.isComplete());
+        } catch (RuntimeException e) {
+            // An entry cannot be removed, so a parser's failure on it must not stop a source or every later search.
+            LOG.debug("Cannot read the events of a record", e);
+            return UNREADABLE;
+        }
+    }
+
+    /** Like {@link #extractEvents(Bytes)}, for an entry. One under a reserved {@code key} is a notice or a part of a record, and no event. */
+    public static Extraction extractStoredEvents(Bytes key, Bytes data) {
+        Extraction extraction = extractEvents(data);
+        return EntryClass.isReservedKey(key) && !extraction.events().isEmpty()
+                ? new Extraction(
+                        List.of(),
+                        List.of(),
+                        Stream.concat(extraction.events().stream(), extraction.mentions().stream())
+                                .toList(),
+                        extraction.isComplete())
+                : extraction;
+    }
+
+    /**
+     * Like {@link #extractEvents(Bytes, String)}, for the value at {@code recordPointer} of the JSON {@code record}. The data of each
+     * event holds the rest of {@code record}, and states the pointer.
+     */
+    public static Extraction extractWrappedEvents(
+            Bytes record, JsonPointer recordPointer, @Nullable String defaultServer) {
+        Extraction wrapped = extractEvents(DeclaredEnvelope.encode(record, recordPointer), defaultServer);
+        return wrapped.events().isEmpty() ? extractEvents(record, defaultServer) : wrapped;
     }
 
     /**
@@ -70,7 +105,7 @@ public final class EventExtractor {
             return false;
         }
         ExtractionBudget budget = new ExtractionBudget();
-        List<Region> regions = RegionScanner.findRegions(record, budget);
+        List<Region> regions = RegionScanner.findUnquotedRegions(record, budget);
         return budget.isComplete()
                 && regions.size() == 1
                 && regions.getFirst() instanceof Region.FhirEvent event
@@ -88,84 +123,99 @@ public final class EventExtractor {
         return longest;
     }
 
-    private void readContainer(Bytes container, List<Region> regions, boolean isString) {
-        int eventCount = events.size();
-        int remainderCount = remainders.size();
+    /** Returns false unless {@code record} consists of events. Each of them keeps its syslog header. */
+    private boolean tryReadRecord(Bytes record) {
+        Bytes header = record.slice(0, RecordFraming.findHeaderLength(record));
+        Bytes body = record.slice(header.length(), record.length() - header.length());
+        List<Region> regions = RegionScanner.findUnquotedRegions(body, budget);
+        if (!RecordFraming.consistsOf(body, regions)) {
+            return false;
+        }
         regions.forEach(this::readRegion);
-        List<Bytes> gaps = findGaps(container, regions);
-        boolean hasEnvelope = hasContent(gaps);
-        isSplittable &= !(isString ? hasEnvelope : hasContent(gaps.subList(1, regions.size())));
-        if (events.size() == eventCount + 1 && remainders.size() == remainderCount) {
-            AuditEvent event = events.getLast();
-            boolean needsDefaultServer = defaultServer != null && event.slices().size() > 1;
-            if (hasEnvelope || !(needsDefaultServer || regions.getFirst() instanceof Region.Bundle)) {
-                List<Bytes> slices = needsDefaultServer
-                        ? List.of(gaps.getFirst(), encodeAs(regions.getFirst(), event.data()), gaps.getLast())
-                        : List.of(container);
-                events.set(
-                        eventCount,
-                        new AuditEvent(
-                                slices,
-                                event.resource(),
-                                event.id(),
-                                event.time(),
-                                event.patients(),
-                                event.decodedText(),
-                                hasEnvelope ? new EventContext(null, List.of(container)) : event.context()));
-            }
-        } else if (hasEnvelope) {
-            List<Bytes> slices = new ArrayList<>();
-            gaps.forEach(gap -> slices.addAll(List.of(PLACEHOLDER, gap)));
-            remainders.add(new AuditEvent(slices.subList(1, slices.size()), Bytes.EMPTY, List.of()));
+        if (header.length() > 0) {
+            addEnvelopeContext(record);
         }
-    }
-
-    /** Returns the bytes that replace {@code region} by {@code data}. */
-    private static Bytes encodeAs(Region region, Bytes data) {
-        return region instanceof Region.WrappedText ? Bytes.fromUtf8(new StringNode(data.toUtf8()).toString()) : data;
-    }
-
-    private static boolean hasContent(List<Bytes> gaps) {
-        return gaps.stream().anyMatch(gap -> !SEPARATORS.matcher(gap.toUtf8()).matches());
-    }
-
-    /** Returns the slices of {@code container} before, between and after {@code regions}. */
-    private static List<Bytes> findGaps(Bytes container, List<Region> regions) {
-        List<Bytes> gaps = new ArrayList<>();
-        int offset = 0;
-        for (Region region : regions) {
-            int start = region.data().offset() - container.offset();
-            gaps.add(container.slice(offset, start - offset));
-            offset = start + region.data().length();
+        boolean isUnchanged = events.size() == 1
+                && remainders.isEmpty()
+                && (defaultServer == null || events.getFirst().bundleSlices().isEmpty())
+                && (header.length() > 0 || !(regions.getFirst() instanceof Region.Bundle));
+        if (isUnchanged) {
+            events.set(0, events.getFirst().withSlices(List.of(record)));
+        } else if (header.length() > 0 && budget.tryAddBytes((long) header.length() * events.size())) {
+            events.replaceAll(event -> event.withSlices(
+                    Stream.concat(Stream.of(header), event.slices().stream()).toList()));
         }
-        gaps.add(container.slice(offset, container.length() - offset));
-        return gaps;
+        return true;
+    }
+
+    /** Returns false unless the content of {@code envelope} consists of events. Each of them keeps the envelope. */
+    private boolean tryReadEnvelope(Bytes record, DeclaredEnvelope envelope) {
+        if (!tryReadRecord(envelope.content())) {
+            return false;
+        }
+        addEnvelopeContext(envelope.record());
+        int envelopeLength = envelope.prefix().length() + envelope.suffix().length();
+        events.replaceAll(event -> event.withSlices(
+                !budget.tryAddBytes(envelopeLength + 2 * event.getLength())
+                                || event.data().equals(envelope.content())
+                        ? List.of(record)
+                        : envelope.replaceContent(event.data())));
+        return true;
+    }
+
+    /** The events of a split record keep their own context, so that a sender may regroup them. */
+    private void addEnvelopeContext(Bytes record) {
+        if (events.size() == 1 && remainders.isEmpty()) {
+            events.set(0, events.getFirst().withContext(new EventContext(null, List.of(record))));
+        }
     }
 
     private void readRegion(Region region) {
-        switch (region) {
-            case Region.FhirEvent event ->
-                events.add(new BundleSplitter(List.of(), defaultServer, budget).readEvent(event.data(), null));
-            case Region.AtnaMessage message -> events.add(AtnaReader.readEvent(message.data(), budget));
-            case Region.WrappedText wrapped -> readContainer(wrapped.text(), wrapped.regions(), true);
-            case Region.Bundle bundle -> readBundle(bundle);
+        if (!(region instanceof Region.Bundle bundle)) {
+            events.add(readEvent(region));
+            return;
+        }
+        BundleSplitter splitter = BundleSplitter.create(bundle, defaultServer, budget);
+        for (BundleEntry entry : bundle.entries()) {
+            if (entry.isEvent()) {
+                events.add(splitter.readEvent(entry.regions().getFirst().data(), entry.fullUrl()));
+            } else if (entry.isRegion()) {
+                readRegion(entry.regions().getFirst());
+            }
+        }
+        for (BundleEntry entry : bundle.entries()) {
+            if (!entry.isRegion() && !splitter.isReferenced(entry)) {
+                remainders.add(splitter.readRemainder(entry));
+                readMentions(entry.data());
+            }
         }
     }
 
-    private void readBundle(Region.Bundle bundle) {
-        String server = bundle.selfUrl() == null ? null : FhirUrls.findSearchServer(bundle.selfUrl());
-        BundleSplitter splitter = new BundleSplitter(bundle.entries(), server == null ? defaultServer : server, budget);
-        for (BundleEntry entry : bundle.entries()) {
-            if (entry.regions().size() == 1 && entry.relativeUrl().startsWith("AuditEvent/")) {
-                events.add(splitter.readEvent(entry.regions().getFirst().data(), entry.fullUrl()));
-            } else if (!entry.regions().isEmpty()) {
-                readContainer(entry.data(), entry.regions(), false);
+    private void readMentions(Bytes text) {
+        RegionScanner.findRegions(text, budget).forEach(this::readMention);
+    }
+
+    private void readMention(Region region) {
+        switch (region) {
+            case Region.WrappedText wrapped -> wrapped.regions().forEach(this::readMention);
+            case Region.Bundle bundle -> {
+                BundleSplitter splitter = BundleSplitter.create(bundle, defaultServer, budget);
+                for (BundleEntry entry : bundle.entries()) {
+                    if (entry.isEvent()) {
+                        mentions.add(
+                                splitter.readEvent(entry.regions().getFirst().data(), entry.fullUrl()));
+                    } else {
+                        entry.regions().forEach(this::readMention);
+                    }
+                }
             }
+            case Region.FhirEvent _, Region.AtnaMessage _ -> mentions.add(readEvent(region));
         }
-        for (BundleEntry entry : bundle.entries()) {
-            if (entry.regions().isEmpty() && !splitter.isReferenced(entry)) {
-                remainders.add(splitter.readRemainder(entry));
-            }
-        }
+    }
+
+    private AuditEvent readEvent(Region region) {
+        return region instanceof Region.AtnaMessage
+                ? AtnaReader.readEvent(region.data(), budget)
+                : new BundleSplitter(List.of(), defaultServer, budget).readEvent(region.data(), null);
     }
 }

@@ -71,7 +71,12 @@ final class FhirResource {
             return occurred;
         }
         // A period without an end was still going on when it was recorded.
-        return TimeSpan.computeHull(start, end == null ? TimeSpan.parse(findText("recorded")) : end);
+        return TimeSpan.computeHull(start, end == null ? findRecordedTime() : end);
+    }
+
+    @Nullable
+    TimeSpan findRecordedTime() {
+        return TimeSpan.parse(findText("recorded"));
     }
 
     private @Nullable String findText(String... path) {

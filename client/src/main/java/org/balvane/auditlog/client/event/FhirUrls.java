@@ -56,6 +56,11 @@ final class FhirUrls {
                 : new Address(null, url);
     }
 
+    static boolean isRelativeReference(String url) {
+        Matcher parts = RESOURCE_URL.matcher(url);
+        return parts.matches() && parts.group(1) == null;
+    }
+
     /** Returns the normalized base of the search {@code url}, or null if that is no absolute HTTP URL. */
     static @Nullable String findSearchServer(String url) {
         Matcher compartment = LITERAL_REFERENCE.matcher(url);
@@ -91,20 +96,30 @@ final class FhirUrls {
                 continue;
             }
             String name = decodePath(nameAndValue[0]);
-            // Senders use an unencoded plus sign both for a space and for itself, so such a value has both readings.
-            List<String> alternatives = Stream.of(nameAndValue[1].replace('+', ' '), nameAndValue[1])
-                    .distinct()
-                    .flatMap(value ->
-                            SEARCH_ALTERNATIVE.matcher(decodeText(value)).results())
-                    .map(match -> SEARCH_ESCAPE.matcher(match.group()).replaceAll("$1"))
-                    .toList();
-            for (String value : alternatives) {
+            for (String value : splitAlternatives(nameAndValue[1])) {
                 hasPatient |= value.length() <= Limits.MAX_KEY_BYTES
                         && name.length() <= Limits.MAX_KEY_BYTES
                         && addSearchValue(name, value, isPatientSearch, server, patients);
             }
         }
         return hasPatient;
+    }
+
+    /** Returns the values of the parameter {@code name} of the search {@code url}. */
+    static List<String> listSearchValues(String url, String name) {
+        return Stream.of(url.substring(url.indexOf('?') + 1).split("[&#]", -1))
+                .filter(parameter -> parameter.startsWith(name + "="))
+                .flatMap(parameter -> splitAlternatives(parameter.substring(name.length() + 1)).stream())
+                .toList();
+    }
+
+    /** Senders use an unencoded plus sign both for a space and for itself, so such a value has both readings. */
+    private static List<String> splitAlternatives(String encodedValue) {
+        return Stream.of(encodedValue.replace('+', ' '), encodedValue)
+                .distinct()
+                .flatMap(value -> SEARCH_ALTERNATIVE.matcher(decodeText(value)).results())
+                .map(match -> SEARCH_ESCAPE.matcher(match.group()).replaceAll("$1"))
+                .toList();
     }
 
     /** Adds the patients in the path and the parameters of {@code url}, which may also be parameters alone. */

@@ -10,7 +10,14 @@ final class Hl7Identifiers {
     private static final Pattern OID = Pattern.compile("[0-2]\\.[0-9.]+");
     private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
+    /** A person's id and name, as in {@code 4^Smith^Ann^B}, is no such identifier. */
+    private static final Pattern WITH_AUTHORITY = Pattern.compile("[^^|]++\\^\\d?\\^[^^]{0,3}\\^[^^].*+");
+
     private Hl7Identifiers() {}
+
+    static boolean hasAuthority(String text) {
+        return WITH_AUTHORITY.matcher(text).matches();
+    }
 
     /** Returns the key of each repetition of the CX {@code field}. */
     static List<String> convertToKeys(String field) {

@@ -12,7 +12,7 @@ sealed interface Region {
 
     record AtnaMessage(Bytes data) implements Region {}
 
-    /** A JSON string, in which a log shipper has wrapped {@code text}. The {@code regions} are slices of {@code text}. */
+    /** A JSON string, whose value is {@code text}. The {@code regions} are slices of {@code text}. */
     record WrappedText(Bytes data, Bytes text, List<Region> regions) implements Region {}
 
     record Bundle(Bytes data, @Nullable String selfUrl, List<BundleEntry> entries) implements Region {}
@@ -24,5 +24,16 @@ sealed interface Region {
      * @param regions those inside {@code data}
      */
     record BundleEntry(
-            Bytes data, @Nullable String fullUrl, @Nullable Bytes resource, String relativeUrl, List<Region> regions) {}
+            Bytes data, @Nullable String fullUrl, @Nullable Bytes resource, String relativeUrl, List<Region> regions) {
+        /** Returns whether the resource itself is an event or a Bundle of events, and the entry holds no other. */
+        boolean isRegion() {
+            return regions.size() == 1
+                    && resource != null
+                    && regions.getFirst().data().offset() == resource.offset();
+        }
+
+        boolean isEvent() {
+            return isRegion() && regions.getFirst() instanceof FhirEvent;
+        }
+    }
 }

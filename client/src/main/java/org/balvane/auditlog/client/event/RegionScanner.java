@@ -49,6 +49,7 @@ final class RegionScanner {
     private final Bytes record;
     private final ExtractionBudget budget;
     private final int wrappingDepth;
+    private final boolean scansStrings;
     private final List<Region> regions = new ArrayList<>();
 
     /** The offset in {@code record} at which the current parser has started. */
@@ -56,7 +57,8 @@ final class RegionScanner {
 
     private long tokenCount;
 
-    private RegionScanner(Bytes record, ExtractionBudget budget, int wrappingDepth) {
+    private RegionScanner(Bytes record, ExtractionBudget budget, int wrappingDepth, boolean scansStrings) {
+        this.scansStrings = scansStrings;
         this.record = record;
         this.budget = budget;
         this.wrappingDepth = wrappingDepth;
@@ -64,12 +66,14 @@ final class RegionScanner {
 
     /** Returns disjoint regions in the order of their offsets. */
     static List<Region> findRegions(Bytes record, ExtractionBudget budget) {
-        if (!EntryClass.mayHoldEvent(record)) {
-            return List.of();
-        }
-        // In this encoding, the index of a character is the offset of its byte.
-        String text = new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1);
-        return new RegionScanner(record, budget, 0).scanText(text);
+        return EntryClass.mayHoldEvent(record)
+                ? new RegionScanner(record, budget, 0, true).scanText(RecordFraming.decodeText(record))
+                : List.of();
+    }
+
+    /** Like {@link #findRegions}, but the text of a JSON string has no effect on the result. */
+    static List<Region> findUnquotedRegions(Bytes record, ExtractionBudget budget) {
+        return new RegionScanner(record, budget, 0, false).scanText(RecordFraming.decodeText(record));
     }
 
     private List<Region> scanText(String text) {
@@ -99,11 +103,25 @@ final class RegionScanner {
 
     /** Returns the offset after the message, which is the end of {@code text} if it is truncated. */
     private int scanXml(String text, int start, String name) {
-        int endTagIndex = text.indexOf("</" + name, start);
+        int endTagIndex = findEndTag(text, start, name);
         int bracketIndex = endTagIndex < 0 ? -1 : text.indexOf('>', endTagIndex);
         int end = bracketIndex < 0 ? text.length() : bracketIndex + 1;
         addRegion(new Region.AtnaMessage(record.slice(start, end - start)));
         return end;
+    }
+
+    /** Returns the offset of the end tag {@code name} outside comments, CDATA sections and processing instructions, or -1. */
+    private static int findEndTag(String text, int start, String name) {
+        String endTag = "</" + name;
+        int offset = text.indexOf('<', start);
+        while (offset >= 0 && !text.startsWith(endTag, offset)) {
+            String terminator = text.startsWith("<!--", offset)
+                    ? "-->"
+                    : text.startsWith("<![CDATA[", offset) ? "]]>" : text.startsWith("<?", offset) ? "?>" : "";
+            int end = text.indexOf(terminator, offset + 1);
+            offset = end < 0 ? -1 : text.indexOf('<', end);
+        }
+        return offset;
     }
 
     /** Returns the offset after the object at {@code start}, or the negated offset of its first error. */
@@ -207,7 +225,7 @@ final class RegionScanner {
             case "url", "fullUrl" -> owner.url = name.equals("fullUrl") || owner.url == null ? value : owner.url;
             default -> {
                 // The narrative of a resource may quote the resource.
-                if (!name.equals("div") && EntryClass.mayHoldEvent(value)) {
+                if (scansStrings && !name.equals("div") && EntryClass.mayHoldEvent(value)) {
                     int end = parserOffset + (int) parser.currentLocation().getByteOffset();
                     scanWrappedText(record.slice(start, end - start), Bytes.fromUtf8(value));
                 }
@@ -220,7 +238,7 @@ final class RegionScanner {
             checkUnreadText(UNREAD_EVENT.matcher(text.toUtf8()));
             return;
         }
-        List<Region> wrappedRegions = new RegionScanner(text, budget, wrappingDepth + 1)
+        List<Region> wrappedRegions = new RegionScanner(text, budget, wrappingDepth + 1, true)
                 .scanText(new String(text.array(), StandardCharsets.ISO_8859_1));
         if (!wrappedRegions.isEmpty()) {
             addRegion(new Region.WrappedText(data, text, wrappedRegions));

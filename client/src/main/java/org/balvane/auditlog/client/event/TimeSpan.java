@@ -20,7 +20,7 @@ public record TimeSpan(Instant start, Instant end) {
     private static final ZoneOffset LATEST_OFFSET = ZoneOffset.ofHours(-12);
 
     /** Parses a FHIR or XML Schema dateTime of any precision. Returns null if {@code text} is none. */
-    static @Nullable TimeSpan parse(@Nullable String text) {
+    public static @Nullable TimeSpan parse(@Nullable String text) {
         Matcher fields = text == null ? null : DATE_TIME.matcher(text.strip());
         if (fields == null || !fields.matches()) {
             return null;
@@ -48,7 +48,7 @@ public record TimeSpan(Instant start, Instant end) {
     }
 
     /** Returns the shortest span that covers those of {@code first} and {@code second} that are not null. */
-    static @Nullable TimeSpan computeHull(@Nullable TimeSpan first, @Nullable TimeSpan second) {
+    public static @Nullable TimeSpan computeHull(@Nullable TimeSpan first, @Nullable TimeSpan second) {
         if (first == null || second == null) {
             return first == null ? second : first;
         }

@@ -9,29 +9,45 @@ import org.balvane.auditlog.client.event.EventTree;
 import org.balvane.auditlog.client.event.EventTree.Token;
 import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.PatientId;
+import org.balvane.auditlog.client.lookup.EventCriterion.Comparison;
+import org.balvane.auditlog.client.lookup.EventCriterion.Parameter;
 import org.balvane.auditlog.client.lookup.Finding.Candidate;
 import org.balvane.auditlog.client.lookup.Finding.Caveat;
+import org.balvane.auditlog.client.lookup.Finding.Mismatch;
 import org.balvane.auditlog.client.lookup.Finding.Origin;
 import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.format.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** Compares a readable record with the criteria of a query, all of which an event must meet. Thread-safe. */
+/**
+ * Compares a readable record with the criteria of a query, all of which an event must meet. The subject of a query is its keys, or else
+ * its first agent. Every event of the subject shows the origin of that id, whatever the other criteria and the period. Thread-safe.
+ */
 final class CriteriaMatcher {
+    /** An event without these has no reference that {@link EventTree#hasUnresolvedReference} reports. */
+    private static final List<String> UNRESOLVED_MARKERS = List.of("urn:uuid:", "#", "?");
+
+    private final LookupQuery query;
     private final List<EventCriterion> criteria;
-    /** For each criterion, its values in the form that {@link EventExtractor#isEventWithout} takes. */
+    private final @Nullable EventCriterion subject;
+
+    /** For each criterion that rules out an event by its text, the values in the form that {@link EventExtractor#isEventWithout} takes. */
     private final List<List<PatientId>> literals;
 
     private final List<KeyText> agentTexts;
 
-    CriteriaMatcher(List<EventCriterion> criteria) {
-        this.criteria = criteria;
-        literals = criteria.stream()
-                .map(criterion -> criterion.values().stream()
-                        .map(value ->
-                                new PatientId(Token.parseReference(value, null).value(), null))
-                        .toList())
-                .toList();
+    CriteriaMatcher(LookupQuery query) {
+        this.query = query;
+        criteria = query.criteria();
+        subject = query.findSubjectAgent();
+        literals = (subject == null ? criteria : List.of(subject))
+                .stream()
+                        .filter(criterion -> criterion.parameter() != Parameter.ADDRESS)
+                        .map(criterion -> criterion.values().stream()
+                                .map(value -> new PatientId(
+                                        Token.parseReference(value, null).value(), null))
+                                .toList())
+                        .toList();
         agentTexts = criteria.stream()
                 .filter(criterion -> criterion.parameter().isAgent())
                 .flatMap(criterion -> criterion.values().stream())
@@ -39,16 +55,18 @@ final class CriteriaMatcher {
                 .toList();
     }
 
-    /** Classifies a record for a query without keys. {@code source} is its key, unless that is a patient's. */
-    List<Finding> classifyRecord(Bytes data, @Nullable String source, String memberName) {
-        if (literals.stream().anyMatch(values -> EventExtractor.isEventWithout(data, values))) {
+    /** Classifies a record for a query without keys. {@code source} is its {@code key}, unless that is a patient's. */
+    List<Finding> classifyRecord(Bytes key, Bytes data, @Nullable String source, String memberName) {
+        if (literals.stream().anyMatch(values -> EventExtractor.isEventWithout(data, values))
+                && UNRESOLVED_MARKERS.stream().noneMatch(KeyText.decodeText(data)::contains)) {
             return List.of();
         }
-        Extraction extraction = EventExtractor.extractEvents(data);
-        if (!extraction.isComplete() || !extraction.isSplittable()) {
-            return List.of(new Caveat(Kind.NO_EVENT, source, "malformed or quoted", KeyMatcher.ANY_TIME, null));
-        }
-        if (extraction.events().isEmpty()) {
+        Extraction extraction = EventExtractor.extractStoredEvents(key, data);
+        List<Finding> findings = new ArrayList<>();
+        if (!extraction.isComplete()
+                || extraction.mentions().stream().anyMatch(mention -> mayMatch(EventTree.parse(mention)))) {
+            findings.add(new Caveat(Kind.NO_EVENT, source, "malformed or quoted", KeyMatcher.ANY_TIME, null));
+        } else if (extraction.events().isEmpty()) {
             String text = KeyText.decodeText(data);
             boolean isNotice = source != null && source.startsWith(KeyMatcher.RESERVED_KEY_PREFIX);
             return !isNotice && agentTexts.stream().anyMatch(agent -> agent.occursAsWord(text))
@@ -56,12 +74,15 @@ final class CriteriaMatcher {
                     : List.of();
         }
         boolean isWhole = extraction.events().size() + extraction.remainders().size() == 1;
-        List<Finding> findings = new ArrayList<>();
         for (int index = 0; index < extraction.events().size(); index++) {
             AuditEvent event = extraction.events().get(index);
-            Candidate candidate =
-                    new Candidate(isWhole ? data : event.data(), isWhole ? null : index, event.time(), List.of());
-            compareEvent(EventTree.parse(event), candidate, memberName).forEach(findings::add);
+            EventTree tree = EventTree.parse(event);
+            if (tree == null && !extraction.isComplete()) {
+                continue;
+            }
+            Candidate candidate = new Candidate(
+                    isWhole ? data : event.data(), isWhole ? null : index, query.selectTime(event), List.of());
+            compareEvent(tree, candidate, memberName).forEach(findings::add);
         }
         return findings;
     }
@@ -77,25 +98,36 @@ final class CriteriaMatcher {
                         .toList();
     }
 
+    private boolean mayMatch(@Nullable EventTree event) {
+        return event == null
+                || criteria.stream().noneMatch(criterion -> criterion.compareEvent(event) == Comparison.MISMATCH);
+    }
+
     /** A match gets the origins of the ids by which it matched. */
     private Stream<Finding> compareEvent(@Nullable EventTree event, Candidate candidate, String memberName) {
         if (event == null) {
-            return Stream.of(Caveat.create(Kind.NO_EVENT, null, candidate.time()));
+            return Stream.of(new Mismatch(candidate.origins()), Caveat.create(Kind.NO_EVENT, null, candidate.time()));
         }
-        if (criteria.stream()
-                .anyMatch(criterion -> criterion.findTokens(event, false).isEmpty())) {
-            return Stream.of();
-        }
+        List<Comparison> comparisons = criteria.stream()
+                .map(criterion -> criterion.compareEvent(event))
+                .toList();
         List<Origin> origins = new ArrayList<>(candidate.origins());
-        for (EventCriterion criterion : criteria) {
-            List<Token> tokens = criterion.findTokens(event, true);
-            if (tokens.isEmpty()) {
-                String detail = "no server or system stated for "
-                        + criterion.parameter().getLabel();
-                return Stream.of(new Caveat(Kind.AMBIGUOUS, null, detail, candidate.time(), null));
-            }
-            criterion.findOrigin(tokens, memberName).ifPresent(origins::add);
+        if (comparisons.stream().allMatch(Comparison.MATCH::equals)) {
+            criteria.forEach(criterion -> origins.addAll(criterion.listOrigins(event, memberName)));
+            return Stream.of(new Candidate(candidate.data(), candidate.eventIndex(), candidate.time(), origins));
         }
-        return Stream.of(new Candidate(candidate.data(), candidate.eventIndex(), candidate.time(), origins));
+        if (subject != null) {
+            origins.addAll(subject.listOrigins(event, memberName));
+        }
+        if (comparisons.contains(Comparison.MISMATCH)) {
+            return Stream.of(new Mismatch(origins));
+        }
+        boolean isUnresolved = comparisons.contains(Comparison.UNRESOLVED);
+        Parameter parameter = criteria.get(
+                        comparisons.indexOf(isUnresolved ? Comparison.UNRESOLVED : Comparison.UNKNOWN_SYSTEM))
+                .parameter();
+        String detail =
+                (isUnresolved ? "unresolved reference for " : "no server or system stated for ") + parameter.getLabel();
+        return Stream.of(new Mismatch(origins), new Caveat(Kind.AMBIGUOUS, null, detail, candidate.time(), null));
     }
 }

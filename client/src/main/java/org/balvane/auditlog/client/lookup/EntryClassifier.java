@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.client.lookup.Finding.Candidate;
 import org.balvane.auditlog.client.lookup.Finding.Caveat;
@@ -16,13 +17,18 @@ import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.KeyTagger;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.index.EntryClass;
+import org.balvane.auditlog.format.index.EntryGroup;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.UnkeyedNotice;
 
 /** Opens a stored entry, and tells sealed entries and gateways' notices from the records that a {@link KeyMatcher} compares. Thread-safe. */
 final class EntryClassifier {
+    private static final int MAX_DECLARED_SOURCE_COUNT = 10_000;
+
     record Classification(EntryView view, List<Finding> findings) {}
 
     private final KeyMatcher matcher;
@@ -31,6 +37,9 @@ final class EntryClassifier {
 
     /** The routing keys, and their tags under each of the reader's tag secrets. */
     private final Set<Bytes> storedKeys;
+
+    /** The keys that their writers declared to be the names of sources. Any other may be a patient's record number. */
+    private final Set<String> declaredSources = ConcurrentHashMap.newKeySet();
 
     EntryClassifier(KeyMatcher matcher, KeyRing keys, int shardCount) throws IOException {
         this.matcher = matcher;
@@ -44,6 +53,16 @@ final class EntryClassifier {
 
     Set<Bytes> getStoredKeys() {
         return storedKeys;
+    }
+
+    Set<String> getDeclaredSources() {
+        return Set.copyOf(declaredSources);
+    }
+
+    void addDeclaredSource(String name) {
+        if (declaredSources.size() < MAX_DECLARED_SOURCE_COUNT) {
+            declaredSources.add(name);
+        }
     }
 
     Opener getOpener() {
@@ -82,6 +101,13 @@ final class EntryClassifier {
                     findings.add(Caveat.create(Kind.UNKEYED, null, null));
                 } else {
                     findings.addAll(matcher.classifyRecord(view.key(), view.data(), memberName));
+                    if (!findings.isEmpty()
+                            && findings.getFirst() instanceof Caveat caveat
+                            && caveat.source() != null
+                            && !declaredSources.contains(caveat.source())
+                            && isSourceRecord(storedKey, data)) {
+                        addDeclaredSource(caveat.source());
+                    }
                 }
             }
         }
@@ -97,6 +123,14 @@ final class EntryClassifier {
                                 ? new Candidate(whole.data(), 0, whole.time(), whole.origins())
                                 : finding)
                         .toList());
+    }
+
+    private static boolean isSourceRecord(Bytes storedKey, Bytes data) {
+        return Entry.isSealed(data)
+                && EntryGroup.classifyEntry(0, new Entry(storedKey, data))
+                                .kind()
+                                .entryClass()
+                        == EntryClass.SOURCE_RECORD;
     }
 
     private static List<Finding> classifyGap(Bytes data) {

@@ -2,7 +2,9 @@ package org.balvane.auditlog.client.lookup;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
-import java.util.Optional;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.balvane.auditlog.client.event.EventTree;
 import org.balvane.auditlog.client.event.EventTree.Token;
 import org.balvane.auditlog.client.lookup.Finding.Origin;
@@ -14,10 +16,29 @@ import org.balvane.auditlog.format.FormatException;
  * @param values alternatives: references, or tokens as {@code VALUE}, {@code SYSTEM|VALUE} or {@code |VALUE}
  */
 public record EventCriterion(Parameter parameter, List<String> values) {
+    /** The code systems that R4 has moved from the first base, which STU3 and ITI-81 use, to the second. */
+    private static final Pattern HL7_SYSTEM_BASE =
+            Pattern.compile("^http://(?:hl7\\.org/fhir|terminology\\.hl7\\.org/CodeSystem)/");
+
+    private static final Set<String> DICOM_SYSTEMS = Set.of(
+            "http://dicom.nema.org/resources/ontology/DCM",
+            "http://nema.org/dicom/dicm",
+            "urn:oid:1.2.840.10008.2.16.4");
+
+    /** Only {@code MISMATCH} rules an event out. */
+    enum Comparison {
+        MATCH,
+        MISMATCH,
+        /** The value is equal, but the event does not show whether its system or server is. */
+        UNKNOWN_SYSTEM,
+        /** The event refers to a resource that its record lacks. */
+        UNRESOLVED
+    }
+
     /** The search parameters of AuditEvent, with their elements in FHIR STU3, R4 and R5. */
     public enum Parameter {
-        AGENT("agent", true, "agent.who", "agent.reference", "agent.userId", "agent.altId"),
-        AGENT_IDENTIFIER("agent.identifier", false, "agent.who", "agent.reference", "agent.userId", "agent.altId"),
+        AGENT("agent", true, "agent.who", "agent.reference", "agent.userId"),
+        AGENT_IDENTIFIER("agent.identifier", false, "agent.who", "agent.reference", "agent.userId"),
         ENTITY("entity", true, "entity.what", "entity.reference", "entity.identifier"),
         ENTITY_IDENTIFIER("entity.identifier", false, "entity.what", "entity.reference", "entity.identifier"),
         ENTITY_ROLE("entity-role", false, "entity.role"),
@@ -51,7 +72,7 @@ public record EventCriterion(Parameter parameter, List<String> values) {
             return this == AGENT || this == AGENT_IDENTIFIER;
         }
 
-        private boolean matchesIds() {
+        public boolean matchesIds() {
             return takesReferences || label.endsWith(".identifier");
         }
 
@@ -67,28 +88,47 @@ public record EventCriterion(Parameter parameter, List<String> values) {
         }
     }
 
-    /** Returns the tokens of {@code event} that match, or that would if the event stated the queried system or server. */
-    List<Token> findTokens(EventTree event, boolean isCertain) {
-        return event.listTokens(event.resource(), parameter.paths).stream()
-                .filter(token -> values.stream().anyMatch(value -> matchesValue(token, value, isCertain)))
-                .toList();
+    Comparison compareEvent(EventTree event) {
+        List<Token> tokens = event.listTokens(event.resource(), parameter.paths);
+        if (tokens.stream().anyMatch(token -> matchesAnyValue(token, true))) {
+            return Comparison.MATCH;
+        }
+        if (tokens.stream().anyMatch(token -> matchesAnyValue(token, false))) {
+            return Comparison.UNKNOWN_SYSTEM;
+        }
+        return parameter.matchesIds() && event.hasUnresolvedReference(parameter.paths)
+                ? Comparison.UNRESOLVED
+                : Comparison.MISMATCH;
     }
 
-    /** Returns the origin of the matching {@code tokens}, unless they are codes or the query states the server or system of one. */
-    Optional<Origin> findOrigin(List<Token> tokens, String memberName) {
-        if (!parameter.matchesIds() || tokens.stream().anyMatch(this::isQualified)) {
-            return Optional.empty();
-        }
-        Token token = tokens.getFirst();
+    /** Returns the origin of each matching element of {@code event}, unless that is a code or the query states its server or system. */
+    List<Origin> listOrigins(EventTree event, String memberName) {
+        return parameter.matchesIds()
+                ? event.listTokensByElement(parameter.paths).stream()
+                        .map(tokens -> tokens.stream()
+                                .filter(token -> matchesAnyValue(token, true))
+                                .toList())
+                        .filter(tokens -> !tokens.isEmpty() && tokens.stream().noneMatch(this::isQualified))
+                        .map(tokens -> createOrigin(tokens.getFirst(), memberName))
+                        .toList()
+                : List.of();
+    }
+
+    private Origin createOrigin(Token token, String memberName) {
         String system = token.system();
-        return values.stream()
+        String matchingValue = values.stream()
                 .filter(value -> matchesValue(token, value, true))
                 .findFirst()
-                .map(value -> new Origin(
-                        parameter.label + "=" + value,
-                        token.value(),
-                        system != null,
-                        system == null ? memberName : system));
+                .orElseThrow();
+        return new Origin(
+                parameter.label + "=" + matchingValue,
+                token.value(),
+                system != null,
+                system == null ? memberName : system);
+    }
+
+    private boolean matchesAnyValue(Token token, boolean isCertain) {
+        return values.stream().anyMatch(value -> matchesValue(token, value, isCertain));
     }
 
     private boolean isQualified(Token token) {
@@ -103,6 +143,9 @@ public record EventCriterion(Parameter parameter, List<String> values) {
     }
 
     private boolean matchesValue(Token token, String value, boolean isCertain) {
+        if (parameter == Parameter.ADDRESS) {
+            return token.value().toLowerCase(Locale.ROOT).contains(value.toLowerCase(Locale.ROOT));
+        }
         if (token.isReference()) {
             Token expected = Token.parseReference(value, null);
             return parameter.takesReferences
@@ -123,10 +166,24 @@ public record EventCriterion(Parameter parameter, List<String> values) {
         return token.value().equals(expected.value()) && (isBareCode || matchesSystem(token, expected, isCertain));
     }
 
-    private static boolean matchesSystem(Token token, Token expected, boolean isCertain) {
-        return expected.system() == null
-                || expected.system().equals(token.system())
-                || (!isCertain && token.system() == null);
+    private boolean matchesSystem(Token token, Token expected, boolean isCertain) {
+        String system = token.system();
+        String expectedSystem = expected.system();
+        if (expectedSystem == null || system == null) {
+            return expectedSystem == null || !isCertain;
+        }
+        if (parameter.matchesIds()) {
+            return system.equals(expectedSystem);
+        }
+        // A code system may have both an OID and a URL.
+        return normalizeCodeSystem(system).equals(normalizeCodeSystem(expectedSystem))
+                || (!isCertain && system.startsWith("urn:oid:") != expectedSystem.startsWith("urn:oid:"));
+    }
+
+    private static String normalizeCodeSystem(String system) {
+        return DICOM_SYSTEMS.contains(system)
+                ? "DCM"
+                : HL7_SYSTEM_BASE.matcher(system).replaceFirst("HL7/");
     }
 
     @Override

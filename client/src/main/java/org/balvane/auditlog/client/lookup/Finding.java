@@ -7,14 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a record, or one event of it, means for a lookup. */
 sealed interface Finding {
-    /** Returns when it happened, or null if the record does not say. */
-    @Nullable
-    TimeSpan time();
-
     /**
      * A match, unless it is a copy of another or one of its {@code origins} is ambiguous.
      *
      * @param eventIndex set if {@code data} is one of the record's several events
+     * @param time when it happened, or null if the record does not say
      * @param origins one for each part of the query that matched an id which other servers, systems or types may have too
      */
     record Candidate(
@@ -22,6 +19,9 @@ sealed interface Finding {
             @Nullable Integer eventIndex,
             @Nullable TimeSpan time,
             List<Origin> origins) implements Finding {}
+
+    /** An event that is no match, but has a queried id, and so shows the {@code origins} of that id. */
+    record Mismatch(List<Origin> origins) implements Finding {}
 
     /**
      * A record that is no match, but cannot be ruled out.
@@ -46,8 +46,24 @@ sealed interface Finding {
      * @param id the id within the namespace, with its type. It is empty for a patient, whose keys all name one person
      */
     record Origin(String queryPart, String id, boolean isServer, String name) {
+        private static final String PATIENT_PART = "patient";
+
         static Origin createForPatient(boolean isServer, String name) {
-            return new Origin("patient", "", isServer, name);
+            return new Origin(PATIENT_PART, "", isServer, name);
+        }
+
+        /** Returns the origin of a patient's identifier that states no system. */
+        static Origin createForIdentifier(String memberName) {
+            return new Origin("patient.identifier", "", false, memberName);
+        }
+
+        /** A record that is no event cannot state a server, so its {@code Patient/ID} is compared only by member. */
+        static Origin createForRecord(String memberName) {
+            return new Origin("routing key", "", false, memberName);
+        }
+
+        boolean isOfPatient() {
+            return queryPart.equals(PATIENT_PART);
         }
 
         /** An id without a server means the one that is named in the same way, if there is one. */
@@ -56,7 +72,7 @@ sealed interface Finding {
         }
 
         String describe() {
-            return (id.isEmpty() ? "" : id + ": ") + (isServer ? "server " + name : "no server stated");
+            return (id.isEmpty() ? "" : id + ": ") + (isServer ? "server " + name : "no server or system stated");
         }
     }
 }

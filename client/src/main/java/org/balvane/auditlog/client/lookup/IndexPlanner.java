@@ -23,6 +23,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.format.index.EntryGroup;
 import org.balvane.auditlog.format.index.Postings;
 import org.balvane.auditlog.format.index.RunHeader;
@@ -73,6 +74,7 @@ public final class IndexPlanner {
 
     private final ShardSearch search;
     private final LookupQuery query;
+    private final EntryClassifier classifier;
     private final Opener opener;
     private final OmissionCounter omissions;
     private final MemberNames names;
@@ -96,6 +98,7 @@ public final class IndexPlanner {
             ConfigurationChain configurations,
             Owner owner) {
         this.search = search;
+        this.classifier = classifier;
         this.omissions = omissions;
         this.owner = owner;
         query = search.getQuery();
@@ -251,7 +254,13 @@ public final class IndexPlanner {
             throws IOException, VerificationException, InterruptedException {
         LogEntry entry = reader.readEntry(row.firstIndex());
         EntryView view = entry == null ? null : opener.open(entry);
-        return view != null && view.isReadable() ? view.key().toUtf8() : null;
+        if (view == null || !view.isReadable()) {
+            return null;
+        }
+        if (row.group().kind().entryClass() == EntryClass.SOURCE_RECORD) {
+            classifier.addDeclaredSource(view.key().toUtf8());
+        }
+        return view.key().toUtf8();
     }
 
     private Stream<Bytes> computeTags(Collection<Bytes> keys) {

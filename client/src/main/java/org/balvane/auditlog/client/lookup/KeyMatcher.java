@@ -16,12 +16,15 @@ import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.client.lookup.Finding.Candidate;
 import org.balvane.auditlog.client.lookup.Finding.Caveat;
+import org.balvane.auditlog.client.lookup.Finding.Mismatch;
 import org.balvane.auditlog.client.lookup.Finding.Origin;
 import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Compares a readable record with the keys of a query, by its routing key and by the patients that its events name. The release
@@ -36,10 +39,7 @@ final class KeyMatcher {
     private static final Pattern PATIENT_REFERENCE =
             Pattern.compile("\"reference\"\\s*+:\\s*+\"(?:[^\"]*/)?(Patient/[^\"/?#]++)");
 
-    /** JSON, XML, or a syslog message whose text is one of those. */
-    private static final Pattern OWN_RECORD_START = Pattern.compile(
-            "(?:<\\d++>1(?: \\S++){5} (?:-|(?:\\[[^\\]]*+])++) )?[\\s\\uFEFF]*+(?:[\\[\\s]*+\\{|<[?A-Za-z])");
-
+    private final LookupQuery query;
     private final List<Bytes> keys;
     private final List<PatientId> subjects;
     private final List<KeyText> keyTexts;
@@ -47,6 +47,7 @@ final class KeyMatcher {
     private final CriteriaMatcher criteria;
 
     KeyMatcher(LookupQuery query) {
+        this.query = query;
         keys = query.keys();
         subjects = keys.stream().map(key -> PatientId.parse(key.toUtf8())).toList();
         keyTexts = subjects.stream()
@@ -54,7 +55,7 @@ final class KeyMatcher {
                 .map(KeyText::new)
                 .toList();
         seeksPatient = query.hasPatientKey();
-        criteria = new CriteriaMatcher(query.criteria());
+        criteria = new CriteriaMatcher(query);
     }
 
     /** Returns the keys under which a writer that knows the subject stores its records. */
@@ -72,9 +73,31 @@ final class KeyMatcher {
                 || !EventExtractor.extractEvents(data).events().isEmpty();
     }
 
+    /**
+     * Returns whether equal bytes under another key may be the same record. A writer copies a record only to keys that it reads from it,
+     * and an event or another FHIR resource also to its sender's key.
+     */
+    static boolean mayBeCopy(Bytes key, Bytes data) {
+        if (EntryClass.mayHoldEvent(data)) {
+            return true;
+        }
+        String text = KeyText.decodeText(data);
+        return text.contains("\"resourceType\"")
+                || text.contains(KeyText.decodeText(key))
+                || (text.contains("\\") && holdsJsonString(data, key.toUtf8().trim()));
+    }
+
+    private static boolean holdsJsonString(Bytes data, String value) {
+        try {
+            return JsonRecords.parse(data).toString().contains(new StringNode(value).toString());
+        } catch (FormatException _) {
+            return false;
+        }
+    }
+
     /** Returns whether {@code record} is well-formed, and {@code key} is that of a patient of its events. */
     static boolean isPatientOfRecord(Bytes key, Bytes record) {
-        Extraction extraction = EventExtractor.extractEvents(record);
+        Extraction extraction = EventExtractor.extractStoredEvents(key, record);
         String patientKey = PatientId.parse(key.toUtf8()).key();
         return extraction.isComplete()
                 && Stream.concat(extraction.events().stream(), extraction.remainders().stream())
@@ -83,12 +106,12 @@ final class KeyMatcher {
 
     List<Finding> classifyRecord(Bytes key, Bytes data, String memberName) {
         if (EventReference.parse(data) != null) {
-            // A scan finds the event itself by its content.
+            // ReferencedEvents reports it unless the event itself is found.
             return List.of();
         }
         PatientId keyId = PatientId.parse(key.toUtf8());
         return keys.isEmpty()
-                ? criteria.classifyRecord(data, findSource(key, keyId), memberName)
+                ? criteria.classifyRecord(key, data, findSource(key, keyId), memberName)
                 : criteria.filterFindings(classifyByKeys(key, keyId, data, memberName), memberName);
     }
 
@@ -96,22 +119,15 @@ final class KeyMatcher {
         if (!namesKey(subjects, keyId.key()) && EventExtractor.isEventWithout(data, subjects)) {
             return List.of();
         }
-        Extraction extraction = EventExtractor.extractEvents(data);
+        Extraction extraction = EventExtractor.extractStoredEvents(key, data);
         List<AuditEvent> parts = Stream.concat(extraction.events().stream(), extraction.remainders().stream())
                 .toList();
-        if (!parts.isEmpty() && isLastPart(data, extraction) && !isJson(data)) {
-            return List.of(
-                    namesKey(subjects, keyId.key())
-                            ? Caveat.create(Kind.SHARED, null, ANY_TIME)
-                            : new Caveat(Kind.UNKEYED, findSource(key, keyId), "", ANY_TIME, data));
-        }
-        boolean isFirstPart = data.length() == Limits.MAX_ENTRY_BYTES;
-        if (parts.isEmpty() || (!extraction.isComplete() && (parts.size() == 1 || isFirstPart))) {
-            return classifyUnparsed(key, keyId, data, extraction.isComplete());
+        if (parts.isEmpty() || (!extraction.isComplete() && parts.size() == 1)) {
+            return classifyUnparsed(key, keyId, data, extraction, memberName);
         }
         if (namesKey(subjects, keyId.key())
                 && parts.stream().noneMatch(part -> namesKey(part.patients(), keyId.key()))) {
-            return classifyUnderStatedKey(key, keyId, data, extraction);
+            return classifyUnderStatedKey(key, keyId, data, extraction, memberName);
         }
         List<Finding> findings = new ArrayList<>();
         for (int index = 0; index < parts.size(); index++) {
@@ -123,39 +139,44 @@ final class KeyMatcher {
                 findings.add(finding);
             }
         }
-        if (findings.isEmpty() && !extraction.isSplittable()) {
-            return classifyUnparsed(key, keyId, data, extraction.isComplete());
-        }
-        if (!extraction.isComplete()) {
+        if (!extraction.isComplete() || mentionsSubject(extraction)) {
             findings.add(new Caveat(Kind.UNKEYED, findSource(key, keyId), "", ANY_TIME, data));
         }
         return findings;
     }
 
     /** Classifies a record with events under a queried key that is none of their patients, such as a source's name. */
-    private List<Finding> classifyUnderStatedKey(Bytes key, PatientId keyId, Bytes data, Extraction extraction) {
-        // A user can make a database log any event, so the time of a quoted one must not hide the record.
-        boolean mayQuoteEvent = !extraction.isSplittable()
-                || !OWN_RECORD_START.matcher(data.toUtf8()).lookingAt();
-        TimeSpan time = mayQuoteEvent ? null : computeHull(extraction.events());
+    private List<Finding> classifyUnderStatedKey(
+            Bytes key, PatientId keyId, Bytes data, Extraction extraction, String memberName) {
+        TimeSpan time = computeHull(extraction.events());
         return Stream.ofNullable(
                         extraction.events().size() + extraction.remainders().size() > 1 && hasPatientForm(keyId)
                                 ? Caveat.create(Kind.SHARED, null, time)
-                                : compareKey(key, keyId, data, time))
+                                : compareKey(key, keyId, data, time, memberName))
                 .toList();
     }
 
-    /** Classifies a record that is no audit event or, unless {@code isWellFormed}, one whose patients cannot all be read. */
-    private List<Finding> classifyUnparsed(Bytes key, PatientId keyId, Bytes data, boolean isWellFormed) {
+    /** Classifies a record that is no audit event, or one whose patients cannot all be read. */
+    private List<Finding> classifyUnparsed(
+            Bytes key, PatientId keyId, Bytes data, Extraction extraction, String memberName) {
+        boolean isWellFormed = extraction.isComplete();
         if (namesKey(subjects, keyId.key())) {
-            // A malformed Bundle, or a part of one over the entry limit, cannot be split into its events.
+            // A malformed Bundle, or a part of one over the entry limit, cannot be split into its events. Release
+            // 4850d3b2 stored a mention under the patients that it names.
             boolean isShared = hasPatientForm(keyId)
-                    && (refersToOtherPatient(data) || (!isWellFormed && data.length() == Limits.MAX_ENTRY_BYTES));
+                    && (!extraction.mentions().isEmpty()
+                            || refersToOtherPatient(data)
+                            || (!isWellFormed && data.length() == Limits.MAX_ENTRY_BYTES));
             return Stream.ofNullable(
-                            isShared ? Caveat.create(Kind.SHARED, null, ANY_TIME) : compareKey(key, keyId, data, null))
+                            isShared
+                                    ? Caveat.create(Kind.SHARED, null, ANY_TIME)
+                                    : compareKey(key, keyId, data, null, memberName))
                     .toList();
         }
         String source = findSource(key, keyId);
+        if (mentionsSubject(extraction)) {
+            return List.of(new Caveat(Kind.UNKEYED, source, "", ANY_TIME, data));
+        }
         TimeSpan time = isWellFormed ? null : ANY_TIME;
         String text = KeyText.decodeText(data);
         if (!keyId.key().startsWith(RESERVED_KEY_PREFIX)
@@ -168,13 +189,26 @@ final class KeyMatcher {
                 : List.of();
     }
 
+    private boolean mentionsSubject(Extraction extraction) {
+        return extraction.mentions().stream()
+                .flatMap(mention -> mention.patients().stream())
+                .anyMatch(patient -> subjects.stream()
+                        .anyMatch(subject ->
+                                subject.key().equals(patient.key()) || mayBeSameIdentifier(subject, patient)));
+    }
+
     /** Compares a routing key that the record's content does not explain, and that its writer therefore stated. */
-    private @Nullable Finding compareKey(Bytes key, PatientId keyId, Bytes data, @Nullable TimeSpan time) {
+    private @Nullable Finding compareKey(
+            Bytes key, PatientId keyId, Bytes data, @Nullable TimeSpan time, String memberName) {
+        List<Origin> origins =
+                keyId.server() == null && keyId.key().startsWith(PATIENT_PREFIX) && query.maySpanMembers()
+                        ? List.of(Origin.createForRecord(memberName))
+                        : List.of();
         if (keys.contains(key)) {
-            return new Candidate(data, null, time, List.of());
+            return new Candidate(data, null, time, origins);
         }
         // Different keys that are not UTF-8 can decode alike.
-        return hasPatientForm(keyId) ? comparePatients(List.of(keyId), data, null, time, List.of()) : null;
+        return hasPatientForm(keyId) ? comparePatients(List.of(keyId), data, null, time, memberName) : null;
     }
 
     private @Nullable Finding classifyEvent(
@@ -184,14 +218,13 @@ final class KeyMatcher {
                 .map(patient -> patient.server() == null && patient.key().equals(keyId.key()) ? keyId : patient)
                 .toList();
         if (!patients.isEmpty()) {
-            return comparePatients(
-                    patients, data, eventIndex, event.time(), List.of(Origin.createForPatient(false, memberName)));
+            return comparePatients(patients, data, eventIndex, query.selectTime(event), memberName);
         }
         for (PatientId patient : event.patients()) {
             if (subjects.stream().anyMatch(subject -> mayBeSameIdentifier(subject, patient))) {
                 String system = findSystem(patient);
                 String detail = system == null ? "no system stated" : "system " + system;
-                return new Caveat(Kind.AMBIGUOUS, null, detail, event.time(), data);
+                return new Caveat(Kind.AMBIGUOUS, null, detail, query.selectTime(event), data);
             }
         }
         if (event.patients().stream().anyMatch(this::hasQueriedValue)) {
@@ -200,32 +233,44 @@ final class KeyMatcher {
         }
         String text = KeyText.decodeText(data) + "\n" + KeyText.decodeText(Bytes.fromUtf8(event.decodedText()));
         return keyTexts.stream().anyMatch(keyText -> keyText.occursAsWord(text))
-                ? new Caveat(Kind.NOT_INDEXED, null, "", event.time(), data)
+                ? new Caveat(Kind.NOT_INDEXED, null, "", query.selectTime(event), data)
                 : null;
     }
 
-    /** Each of {@code patients} has the key of a subject, and {@code defaultOrigins} unless it has a server. */
-    private @Nullable Finding comparePatients(
+    /** Each of {@code patients} has the key of a subject. Its issuer is {@code memberName} unless it states one. */
+    private Finding comparePatients(
             List<PatientId> patients,
             Bytes data,
             @Nullable Integer eventIndex,
             @Nullable TimeSpan time,
-            List<Origin> defaultOrigins) {
-        Finding finding = null;
+            String memberName) {
+        List<Origin> origins = new ArrayList<>();
+        boolean isMatch = false;
+        boolean lacksServer = false;
         for (PatientId patient : patients) {
             String server = patient.server();
+            boolean isReference = patient.key().startsWith(PATIENT_PREFIX);
             if (subjects.contains(patient)) {
-                if (server != null || !patient.key().startsWith(PATIENT_PREFIX)) {
+                if (server != null || (!isReference && hasPatientForm(patient))) {
                     return new Candidate(data, eventIndex, time, List.of());
                 }
-                finding = new Candidate(data, eventIndex, time, defaultOrigins);
-            } else if (finding == null && server == null) {
-                finding = new Caveat(Kind.AMBIGUOUS, null, "no server stated", time, data);
-            } else if (finding == null && server != null && !hasStatedServer(patient.key())) {
-                finding = new Candidate(data, eventIndex, time, List.of(Origin.createForPatient(true, server)));
+                isMatch = true;
+                if (isReference) {
+                    origins.add(Origin.createForPatient(false, memberName));
+                } else if (query.maySpanMembers()) {
+                    origins.add(Origin.createForIdentifier(memberName));
+                }
+            } else if (server == null) {
+                lacksServer = true;
+            } else if (!hasStatedServer(patient.key())) {
+                isMatch = true;
+                origins.add(Origin.createForPatient(true, server));
             }
         }
-        return finding;
+        if (isMatch) {
+            return new Candidate(data, eventIndex, time, origins);
+        }
+        return lacksServer ? new Caveat(Kind.AMBIGUOUS, null, "no server stated", time, data) : new Mismatch(List.of());
     }
 
     /** Returns null for a patient's key, which the verdict on another patient must not disclose. */
@@ -263,31 +308,6 @@ final class KeyMatcher {
         return subjects.stream().anyMatch(subject -> subject.key().equals(key) && subject.server() != null);
     }
 
-    /** The end of a longer record closes objects that it has not opened, and its start may belong to any other event. */
-    private static boolean isLastPart(Bytes data, Extraction extraction) {
-        return countUnclosedBraces(data)
-                < extraction.events().stream()
-                        .mapToInt(event -> countUnclosedBraces(event.resource()))
-                        .sum();
-    }
-
-    private static boolean isJson(Bytes data) {
-        try {
-            JsonRecords.parse(data);
-            return true;
-        } catch (FormatException _) {
-            return false;
-        }
-    }
-
-    private static int countUnclosedBraces(Bytes data) {
-        int count = 0;
-        for (int index = data.offset(); index < data.offset() + data.length(); index++) {
-            count += data.array()[index] == '{' ? 1 : data.array()[index] == '}' ? -1 : 0;
-        }
-        return count;
-    }
-
     private boolean refersToOtherPatient(Bytes data) {
         return PATIENT_REFERENCE
                 .matcher(data.toUtf8().replace("\\/", "/"))
@@ -306,9 +326,9 @@ final class KeyMatcher {
     }
 
     /** Returns the span that covers the times of all {@code events}, or null if one has none. */
-    private static @Nullable TimeSpan computeHull(List<AuditEvent> events) {
+    private @Nullable TimeSpan computeHull(List<AuditEvent> events) {
         List<TimeSpan> spans =
-                events.stream().map(AuditEvent::time).filter(Objects::nonNull).toList();
+                events.stream().map(query::selectTime).filter(Objects::nonNull).toList();
         return spans.size() < events.size()
                 ? null
                 : new TimeSpan(

@@ -49,6 +49,7 @@ public final class Lookup {
         // Only now is every epoch known, and with it every name.
         new MemberNames(log.getConfigurations()).checkKnown(query.members());
         collector.flushDeferred();
+        references.reportMissing(omissions);
         if (query.trustsIndex()) {
             omissions.addOmission(Omission.create(Kind.UNVERIFIED_INDEX, null, ""));
         }
@@ -57,7 +58,8 @@ public final class Lookup {
                 collector.getMatchCount(),
                 collector.getEarlyMatchCount(),
                 searches.stream().map(ShardSearch::getRange).toList(),
-                omissions.listOmissions());
+                omissions.listOmissions(),
+                classifier.getDeclaredSources());
     }
 
     /** The first failure cancels the other shards. */

@@ -1,10 +1,13 @@
 package org.balvane.auditlog.client.lookup;
 
 import java.util.List;
+import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.PatientId;
+import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a lookup searches for, and the scope of its verdict.
@@ -17,6 +20,7 @@ import org.balvane.auditlog.format.Limits;
  * @param trustsIndex whether to read only the entries that an unverified index names. The verdict is then never complete
  * @param scansAll whether to read every entry even where a verified index exists, which also finds the key in the text of other records
  * @param criteria further conditions, which only audit events can meet
+ * @param matchesRecordedTime whether {@code eventPeriod} also selects the events that were recorded in it, as FHIR's {@code date} does
  */
 public record LookupQuery(
         List<Bytes> keys,
@@ -26,7 +30,8 @@ public record LookupQuery(
         List<String> excludedSources,
         boolean trustsIndex,
         boolean scansAll,
-        List<EventCriterion> criteria) {
+        List<EventCriterion> criteria,
+        boolean matchesRecordedTime) {
     /** In {@link #excludedSources}, stands for every source. */
     public static final String ALL_SOURCES = "*";
 
@@ -39,6 +44,18 @@ public record LookupQuery(
             throw new FormatException("keys is empty; an index needs at least one key");
         }
         keys.forEach(key -> FormatException.checkRange("key length in bytes", key.length(), 0, Limits.MAX_KEY_BYTES));
+    }
+
+    public LookupQuery(
+            List<Bytes> keys,
+            Period eventPeriod,
+            Period savePeriod,
+            List<String> members,
+            List<String> excludedSources,
+            boolean trustsIndex,
+            boolean scansAll,
+            List<EventCriterion> criteria) {
+        this(keys, eventPeriod, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, false);
     }
 
     public LookupQuery(
@@ -62,11 +79,27 @@ public record LookupQuery(
     }
 
     public LookupQuery withEventPeriod(Period period) {
-        return new LookupQuery(keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria);
+        return new LookupQuery(
+                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, false);
+    }
+
+    /** Selects the events that happened, or were recorded, in {@code period}. */
+    public LookupQuery withEventOrRecordedPeriod(Period period) {
+        return new LookupQuery(
+                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, true);
     }
 
     public LookupQuery withSavePeriod(Period period) {
-        return new LookupQuery(keys, eventPeriod, period, members, excludedSources, trustsIndex, scansAll, criteria);
+        return new LookupQuery(
+                keys,
+                eventPeriod,
+                period,
+                members,
+                excludedSources,
+                trustsIndex,
+                scansAll,
+                criteria,
+                matchesRecordedTime);
     }
 
     public LookupQuery withMembers(String... namesOrNumbers) {
@@ -78,20 +111,53 @@ public record LookupQuery(
                 excludedSources,
                 trustsIndex,
                 scansAll,
-                criteria);
+                criteria,
+                matchesRecordedTime);
     }
 
     public LookupQuery withExcludedSources(String... sources) {
         return new LookupQuery(
-                keys, eventPeriod, savePeriod, members, List.of(sources), trustsIndex, scansAll, criteria);
+                keys,
+                eventPeriod,
+                savePeriod,
+                members,
+                List.of(sources),
+                trustsIndex,
+                scansAll,
+                criteria,
+                matchesRecordedTime);
     }
 
     public LookupQuery withTrustedIndex() {
-        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, true, false, criteria);
+        return new LookupQuery(
+                keys, eventPeriod, savePeriod, members, excludedSources, true, false, criteria, matchesRecordedTime);
     }
 
     public LookupQuery withScan() {
-        return new LookupQuery(keys, eventPeriod, savePeriod, members, excludedSources, false, true, criteria);
+        return new LookupQuery(
+                keys, eventPeriod, savePeriod, members, excludedSources, false, true, criteria, matchesRecordedTime);
+    }
+
+    /** Returns the first criterion on agents of a query without keys, or null. */
+    public @Nullable EventCriterion findSubjectAgent() {
+        return criteria.stream()
+                .filter(criterion -> keys.isEmpty() && criterion.parameter().isAgent())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the time of {@code event} to compare with {@link #eventPeriod}. */
+    @Nullable
+    TimeSpan selectTime(AuditEvent event) {
+        TimeSpan recordedTime = event.recordedTime();
+        return matchesRecordedTime && recordedTime != null && eventPeriod.overlaps(recordedTime)
+                ? recordedTime
+                : event.time();
+    }
+
+    /** Returns false if the scope has the entries of only one organization. */
+    boolean maySpanMembers() {
+        return members.size() != 1 || members.getFirst().chars().allMatch(Character::isDigit);
     }
 
     /** Returns whether a key has the form of a patient's, so that a key of another form is known not to be a patient's key. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.client.seal.EntryFormat;
@@ -19,9 +20,15 @@ import org.jspecify.annotations.Nullable;
  * What one lookup searched and found, and every reason why a match may be missing.
  *
  * @param earlyMatchCount the matches whose log time is before the start of a period; see {@link RangeStart}
+ * @param declaredSources the sources of {@code omissions} that a gateway declared as such. Any other may be a patient's record number
  */
 public record LookupVerdict(
-        LookupQuery query, long matchCount, long earlyMatchCount, List<ShardRange> shards, List<Omission> omissions) {
+        LookupQuery query,
+        long matchCount,
+        long earlyMatchCount,
+        List<ShardRange> shards,
+        List<Omission> omissions,
+        Set<String> declaredSources) {
     /**
      * The indexes from {@code firstIndex} to before {@code size} of one shard.
      *
@@ -48,6 +55,26 @@ public record LookupVerdict(
     /** Returns whether the log has no other match within the scope of {@link #query} and {@link #shards}. */
     public boolean isComplete() {
         return omissions.isEmpty();
+    }
+
+    /** Returns this verdict without the keys that may be other patients', for a report that a patient receives. */
+    public LookupVerdict withoutUndeclaredSources() {
+        Map<Omission, Omission> merged = new LinkedHashMap<>();
+        for (Omission omission : omissions) {
+            String source = omission.source();
+            if (!omission.kind().isOfSource()
+                    || omission.kind() == Omission.Kind.GAP
+                    || (source != null && declaredSources.contains(source))) {
+                merged.put(omission, omission);
+            } else {
+                merged.merge(
+                        new Omission(omission.kind(), omission.member(), null, 0, null, null, omission.detail()),
+                        omission.withoutSource(omission.count()),
+                        (first, second) -> first.withoutSource(first.count() + second.count()));
+            }
+        }
+        return new LookupVerdict(
+                query, matchCount, earlyMatchCount, shards, List.copyOf(merged.values()), declaredSources);
     }
 
     /** Returns the fields of the last line of a lookup's JSON Lines, in a map to which the caller may add. */
@@ -98,7 +125,9 @@ public record LookupVerdict(
                         ", with ",
                         query.criteria().stream().map(EventCriterion::toString).toList())
                 + formatNames(", only of the members ", query.members())
-                + query.eventPeriod().formatBounds(", that happened")
+                + query.eventPeriod()
+                        .formatBounds(
+                                query.matchesRecordedTime() ? ", that happened or were recorded" : ", that happened")
                 + query.savePeriod().formatBounds(", saved")
                 + formatNames(
                         ", without regard to the gaps and unkeyed records of the sources ", query.excludedSources());

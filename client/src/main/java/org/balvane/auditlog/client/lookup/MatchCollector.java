@@ -39,8 +39,13 @@ final class MatchCollector {
                     .thenComparingLong(EntryMetadata::index)
                     .thenComparing(EntryMetadata::eventIndex, Comparator.nullsFirst(Comparator.naturalOrder())));
 
-    /** Equal for the copies of one record, and for equal records of one producer. */
-    private record RecordId(ProducerId producer, Hash contentHash) {}
+    /**
+     * Equal for the copies of one record, and for equal records of one producer.
+     *
+     * @param onlyKey the routing key of a record that has no copy under another, or else null
+     */
+    private record RecordId(
+            ProducerId producer, Hash contentHash, @Nullable Bytes onlyKey) {}
 
     private record Copy(RecordId id, Bytes key) {}
 
@@ -56,6 +61,7 @@ final class MatchCollector {
     private final List<DeferredCaveat> deferredCaveats = new ArrayList<>();
     private final Map<Hash, Bytes> deferredData = new HashMap<>();
     private final Map<RecordId, Integer> matchCounts = new HashMap<>();
+    private final Set<RecordId> searchedParts = new HashSet<>();
     private final Map<String, Set<Origin>> originsByQueryPart = new HashMap<>();
 
     /** The key whose matches go to the sink at once, in index order, until one of them has to wait. */
@@ -74,7 +80,10 @@ final class MatchCollector {
     }
 
     /** Notes the origin of a queried id, also outside the period. */
-    synchronized void addOrigin(Origin origin) {
+    synchronized void addOrigin(Origin origin, String memberName) {
+        if (origin.isOfPatient()) {
+            addOrigin(Origin.createForRecord(memberName), memberName);
+        }
         Set<Origin> origins = originsByQueryPart.computeIfAbsent(origin.queryPart(), _ -> new HashSet<>());
         if (origins.size() < MAX_ORIGIN_COUNT || !origin.isServer()) {
             origins.add(origin);
@@ -95,14 +104,14 @@ final class MatchCollector {
         if (streamedKey != null && isInKeyShard && (!isOpen || view.key().equals(streamedKey))) {
             if (candidate.origins().isEmpty()) {
                 if (isOpen && matcher.mayRecognizeCopy(candidate.data()) && reserveMemory(0)) {
-                    matchCounts.merge(computeId(entry, candidate.data()), 1, Integer::sum);
+                    matchCounts.merge(computeId(entry, view.key(), candidate.data()), 1, Integer::sum);
                 }
                 passMatch(new Match(metadata, new EntryView(view.seal(), view.key(), candidate.data())), isEarly);
                 return;
             }
             streamedKey = null;
         }
-        RecordId id = computeId(entry, candidate.data());
+        RecordId id = computeId(entry, view.key(), candidate.data());
         if (!reserveMemory(
                 deferredData.containsKey(id.contentHash())
                         ? 0
@@ -126,12 +135,12 @@ final class MatchCollector {
 
     /** Notes a part of a record that was searched whole, so that its copies under other keys are no omissions. */
     synchronized void addSearchedPart(EntryMetadata entry, Bytes data) {
-        matchCounts.merge(computeId(entry, data), 1, Integer::sum);
+        searchedParts.add(new RecordId(entry.producer(), Hash.compute(data), null));
     }
 
-    void addCaveat(EntryMetadata entry, Caveat caveat) {
+    void addCaveat(EntryMetadata entry, Bytes key, Caveat caveat) {
         Bytes data = caveat.data();
-        if (data == null || omissions.isExcluded(caveat) || !deferCaveat(entry, computeId(entry, data), caveat)) {
+        if (data == null || omissions.isExcluded(caveat) || !deferCaveat(entry, computeId(entry, key, data), caveat)) {
             omissions.addCaveat(entry, caveat);
         }
     }
@@ -160,7 +169,9 @@ final class MatchCollector {
                             () -> matches.add(deferred));
         }
         for (DeferredCaveat deferred : deferredCaveats) {
-            if (!matchCounts.containsKey(deferred.id())) {
+            RecordId id = deferred.id();
+            if (!matchCounts.containsKey(id)
+                    && !searchedParts.contains(new RecordId(id.producer(), id.contentHash(), null))) {
                 omissions.addCaveat(deferred.entry(), deferred.caveat());
             }
         }
@@ -205,7 +216,7 @@ final class MatchCollector {
         sink.accept(match);
     }
 
-    private static RecordId computeId(EntryMetadata entry, Bytes data) {
-        return new RecordId(entry.producer(), Hash.compute(data));
+    private static RecordId computeId(EntryMetadata entry, Bytes key, Bytes data) {
+        return new RecordId(entry.producer(), Hash.compute(data), KeyMatcher.mayBeCopy(key, data) ? null : key.copy());
     }
 }

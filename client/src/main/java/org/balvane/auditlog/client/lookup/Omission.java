@@ -33,7 +33,8 @@ public record Omission(
         NOT_INDEXED("records under other keys contain the key, but not as a patient, and only patients are indexed"),
         NO_EVENT("records that are no well-formed audit events may meet the criteria, and were left out"),
         AMBIGUOUS("records with the queried id may be about another person, and were left out"),
-        SHARED("records under the key cannot be separated from other patients' events, and were left out"),
+        SHARED(
+                "records under the key cannot be separated from other patients' events or only quote an event, and were left out"),
         UNTIMED("matches that state no time were saved after the period, and may have happened in it"),
         OVER_LIMIT("matches exceeded the lookup's memory, and were left out");
 
@@ -56,6 +57,10 @@ public record Omission(
         public boolean isOfSource() {
             return this == GAP || this == LOST || this == UNKEYED || this == NOT_INDEXED || this == NO_EVENT;
         }
+    }
+
+    Omission withoutSource(long newCount) {
+        return new Omission(kind, member, null, newCount, shard, index, detail);
     }
 
     /** Returns an omission that concerns no particular entries. */

@@ -10,9 +10,11 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.balvane.auditlog.client.EntryMetadata;
 import org.balvane.auditlog.client.event.EventReference;
+import org.balvane.auditlog.client.lookup.Finding.Caveat;
 import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.index.EntryClass;
 
 /**
  * The events with many patients that one lookup has met as an {@link EventReference}. Each lies under its first patient's key, where a
@@ -29,7 +31,7 @@ public final class ReferencedEvents {
     private final Map<EventReference, Set<Long>> foundIndexes = new HashMap<>();
 
     /** Equal events are separate records, so the key with the most references gives their number. */
-    private record Target(long timeMillis, Map<Bytes, Integer> countsByKey) {}
+    private record Target(EntryMetadata firstEntry, Map<Bytes, Integer> countsByKey) {}
 
     /** An event that has not been read yet, and the log time of a reference to it. */
     public record MissingEvent(EventReference reference, long timeMillis) {}
@@ -49,16 +51,16 @@ public final class ReferencedEvents {
             if (targets.size() >= MAX_REFERENCE_COUNT && !targets.containsKey(reference)) {
                 return false;
             }
-            targets.computeIfAbsent(reference, _ -> new Target(entry.timeMillis(), new HashMap<>()))
+            targets.computeIfAbsent(reference, _ -> new Target(entry, new HashMap<>()))
                     .countsByKey()
                     .merge(view.key().copy(), 1, Integer::sum);
             return true;
         }
     }
 
-    /** Notes a match under another key, which a reference in any shard may name. */
+    /** Notes an entry that concerns the query, which a reference in any shard may name. */
     void addMatch(EntryMetadata entry, EntryView view) {
-        if (view.isReadable() && !queriedKeys.contains(view.key())) {
+        if (view.isReadable() && !queriedKeys.isEmpty() && EntryClass.mayHoldEvent(view.data())) {
             addIndex(new EventReference(view.key().copy(), Hash.compute(view.data())), entry.index(), false);
         }
     }
@@ -71,13 +73,24 @@ public final class ReferencedEvents {
 
     synchronized List<MissingEvent> listMissing(Predicate<Bytes> isSelectedKey) {
         return targets.entrySet().stream()
-                .filter(target -> isSelectedKey.test(target.getKey().key())
-                        && foundIndexes.getOrDefault(target.getKey(), Set.of()).size()
-                                < Collections.max(
-                                        target.getValue().countsByKey().values()))
-                .map(target ->
-                        new MissingEvent(target.getKey(), target.getValue().timeMillis()))
+                .filter(target -> isSelectedKey.test(target.getKey().key()) && isMissing(target))
+                .map(target -> new MissingEvent(
+                        target.getKey(), target.getValue().firstEntry().timeMillis()))
                 .toList();
+    }
+
+    /** An event and its references can be saved far apart, so the searched range may have only a reference. */
+    synchronized void reportMissing(OmissionCounter omissions) {
+        Caveat caveat = new Caveat(
+                Omission.Kind.UNSEARCHED, null, "a reference to an event outside the searched range", null, null);
+        targets.entrySet().stream()
+                .filter(this::isMissing)
+                .forEach(target -> omissions.addCaveat(target.getValue().firstEntry(), caveat));
+    }
+
+    private boolean isMissing(Map.Entry<EventReference, Target> target) {
+        return foundIndexes.getOrDefault(target.getKey(), Set.of()).size()
+                < Collections.max(target.getValue().countsByKey().values());
     }
 
     private synchronized boolean addIndex(EventReference event, long index, boolean needsReference) {

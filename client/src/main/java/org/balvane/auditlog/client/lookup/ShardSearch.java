@@ -11,6 +11,8 @@ import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.client.lookup.EntryClassifier.Classification;
 import org.balvane.auditlog.client.lookup.Finding.Candidate;
 import org.balvane.auditlog.client.lookup.Finding.Caveat;
+import org.balvane.auditlog.client.lookup.Finding.Mismatch;
+import org.balvane.auditlog.client.lookup.Finding.Origin;
 import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.client.lookup.PartJoiner.Part;
 import org.balvane.auditlog.client.seal.Author;
@@ -202,8 +204,7 @@ public final class ShardSearch {
         if (findings.stream().anyMatch(Candidate.class::isInstance)) {
             return true;
         }
-        noteReference(entry, classification.view());
-        findings.forEach(finding -> addCaveat(entry, (Caveat) finding));
+        noteFindings(entry, classification);
         return false;
     }
 
@@ -269,44 +270,53 @@ public final class ShardSearch {
 
     private void addFindings(EntryMetadata entry, Classification classification)
             throws IOException, InterruptedException {
-        noteReference(entry, classification.view());
-        if (planner != null && !classification.findings().isEmpty()) {
-            references.addMatch(entry, classification.view());
-        }
+        noteFindings(entry, classification);
         for (Finding finding : classification.findings()) {
-            switch (finding) {
-                case Caveat caveat -> addCaveat(entry, caveat);
-                case Candidate candidate -> addCandidate(entry, classification, candidate);
+            if (finding instanceof Candidate candidate) {
+                addCandidate(entry, classification, candidate);
             }
         }
     }
 
-    private void noteReference(EntryMetadata entry, EntryView view) {
+    /** Counts everything of an entry that is independent of order. */
+    private void noteFindings(EntryMetadata entry, Classification classification) {
+        EntryView view = classification.view();
         if (!references.addReference(entry, view)) {
-            collector.addCaveat(entry, Caveat.create(Kind.OVER_LIMIT, null, null));
+            omissions.addCaveat(entry, Caveat.create(Kind.OVER_LIMIT, null, null));
         }
+        if (!classification.findings().isEmpty()) {
+            references.addMatch(entry, view);
+        }
+        for (Finding finding : classification.findings()) {
+            switch (finding) {
+                case Caveat caveat -> {
+                    if (mayBeInEventPeriod(entry, caveat.time())) {
+                        collector.addCaveat(entry, view.key(), caveat);
+                    }
+                }
+                case Candidate candidate -> addOrigins(entry, candidate.origins());
+                case Mismatch mismatch -> addOrigins(entry, mismatch.origins());
+            }
+        }
+    }
+
+    private void addOrigins(EntryMetadata entry, List<Origin> origins) {
+        origins.forEach(origin -> collector.addOrigin(origin, entry.memberName()));
     }
 
     private void addCandidate(EntryMetadata entry, Classification classification, Candidate candidate)
             throws IOException, InterruptedException {
-        candidate.origins().forEach(collector::addOrigin);
         if (!mayBeInEventPeriod(entry, candidate.time())) {
             return;
         }
         boolean isUntimed = candidate.time() == null;
         if (isUntimed && entry.timeMillis() >= query.eventPeriod().getUntilMillis()) {
-            collector.addCaveat(entry, Caveat.create(Kind.UNTIMED, null, null));
+            omissions.addCaveat(entry, Caveat.create(Kind.UNTIMED, null, null));
             return;
         }
         boolean isEarly = entry.timeMillis() < query.savePeriod().getSinceMillis()
                 || (isUntimed && entry.timeMillis() < query.eventPeriod().getSinceMillis());
         collector.addCandidate(entry, classification.view(), candidate, isKeyShard, isEarly);
-    }
-
-    private void addCaveat(EntryMetadata entry, Caveat caveat) {
-        if (mayBeInEventPeriod(entry, caveat.time())) {
-            collector.addCaveat(entry, caveat);
-        }
     }
 
     /** Of a record without a time it is known only that it happened before it was saved. */

@@ -10,12 +10,14 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.node.StringNode;
 
 class EventExtractorTest {
@@ -148,8 +150,11 @@ class EventExtractorTest {
         String query = declaration + "<Slot name=\"PatientId\"><Value>&e;</Value></Slot>";
 
         for (String record : List.of(declaration + createMessage("&e;"), createQueryMessage(encodeBase64(query)))) {
-            assertThat(extractEvents(record).isComplete()).isFalse();
-            assertThat(extractEvents(record).events().getFirst().patients()).isEmpty();
+            Extraction extraction = extractEvents(record);
+            assertThat(extraction.isComplete()).isFalse();
+            assertThat(Stream.concat(extraction.events().stream(), extraction.mentions().stream()))
+                    .singleElement()
+                    .satisfies(event -> assertThat(event.patients()).isEmpty());
         }
     }
 
@@ -176,9 +181,10 @@ class EventExtractorTest {
         for (String record : List.of(
                 "\uFEFF" + event + "\r\n",
                 SYSLOG_HEADER + event,
-                "{\"host\":\"a\",\"event\":" + event + "}",
-                "{\"message\":" + new StringNode(event) + ",\"id\":1}",
-                "{\"message\":" + new StringNode(createMessage("Patient/1")) + "}",
+                "<85>Jan  8 10:00:00 pacs viewer[7]: " + event,
+                "2027-01-08T10:00:00+01:00 2001:db8::1 viewer: " + event,
+                "<13>1 - relay - - - - " + SYSLOG_HEADER + event,
+                "<?xml version=\"1.0\"?>#012<!-- a -->\n" + createMessage("Patient/1") + "\0",
                 event.replace("AuditEvent", "\\u0041uditEvent"))) {
             assertThat(describePatients(record)).containsExactly("Patient/1");
             assertThat(describeData(extractEvents(record).events())).containsExactly(record);
@@ -192,10 +198,37 @@ class EventExtractorTest {
 
         assertThat(describeData(extractEvents(bundle).events())).isEqualTo(events);
         assertThat(extractEvents(bundle).remainders()).isEmpty();
-        for (String value : List.of(bundle, new StringNode(bundle).toString())) {
-            Extraction wrapped = extractEvents("{\"host\":\"a\",\"body\":" + value + "}");
-            assertThat(describeData(wrapped.events())).isEqualTo(events);
-            assertThat(describeData(wrapped.remainders())).containsExactly("{\"host\":\"a\",\"body\":null}");
+        Extraction framed = extractEvents(SYSLOG_HEADER + bundle);
+        assertThat(describeData(framed.events()))
+                .containsExactly(
+                        SYSLOG_HEADER.replace("\uFEFF", "") + events.get(0),
+                        SYSLOG_HEADER.replace("\uFEFF", "") + events.get(1));
+        assertThat(framed.remainders()).isEmpty();
+    }
+
+    @Test
+    void readsWrappedEventsOnlyAtADeclaredPointer() {
+        String event = createEvent("Patient/1");
+        String bundle = createBundle("{\"resource\":" + event + "}", "{\"resource\":" + event + "}");
+        for (String content : List.of(event, bundle, SYSLOG_HEADER + createMessage("Patient/1"))) {
+            String quoted = new StringNode(content).toString();
+            for (String value : content.startsWith("{") ? List.of(content, quoted) : List.of(quoted)) {
+                Bytes record = Bytes.fromUtf8("{\"host\":\"a\",\"m\":[0," + value + "],\"id\":7}");
+                List<AuditEvent> events = EventExtractor.extractWrappedEvents(
+                                record, JsonPointer.compile("/m/1"), "https://a")
+                        .events();
+
+                assertThat(events).hasSize(content.equals(bundle) ? 2 : 1);
+                for (String data : describeData(events)) {
+                    assertThat(data).contains("{\"host\":\"a\",\"m\":[0," + value.charAt(0), "],\"id\":7}");
+                    assertThat(describePatients(data))
+                            .containsExactly(content.startsWith("{") ? "https://a/Patient/1" : "Patient/1");
+                }
+                assertThat(EventExtractor.extractEvents(record).mentions()).hasSameSizeAs(events);
+                assertThat(EventExtractor.extractWrappedEvents(record, JsonPointer.compile("/host"), null)
+                                .events())
+                        .isEmpty();
+            }
         }
     }
 
@@ -241,20 +274,13 @@ class EventExtractorTest {
         assertThat(records.getFirst()).contains(relative);
         assertThat(describePatients(records.getFirst())).containsExactly("https://a/Fhir/Patient/1");
         assertThat(records.getLast()).isEqualTo(absolute);
-        for (String value : List.of(relative, new StringNode(relative).toString())) {
-            Extraction extraction = EventExtractor.extractEvents(Bytes.fromUtf8("{\"m\":" + value + "}"), "https://a");
-            String data = extraction.events().getFirst().data().toUtf8();
-            assertThat(data).startsWith("{\"m\":" + value.charAt(0));
-            assertThat(describePatients(data)).containsExactly("https://a/Patient/1");
-            assertThat(extraction.remainders()).isEmpty();
-        }
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {"", "nurse-4 read Patient/17", "POST /fhir/AuditEvent 201", "{\"type\":\"AuditEvent\"} {\""})
     void findsNoEventInOtherRecord(String record) {
-        assertThat(extractEvents(record)).isEqualTo(new Extraction(List.of(), true));
+        assertThat(extractEvents(record)).isEqualTo(new Extraction(List.of(), List.of(), List.of(), true));
     }
 
     @ParameterizedTest
@@ -294,8 +320,9 @@ class EventExtractorTest {
                 mutated[random.nextInt(mutated.length)] =
                         random.nextBoolean() ? (byte) random.nextInt() : original[random.nextInt(original.length)];
             }
-            assertThat(EventExtractor.extractEvents(Bytes.wrap(mutated)).events())
-                    .isNotEmpty();
+            Extraction extraction = EventExtractor.extractEvents(Bytes.wrap(mutated));
+            assertThat(extraction.events().size() + extraction.mentions().size())
+                    .isPositive();
         }
     }
 

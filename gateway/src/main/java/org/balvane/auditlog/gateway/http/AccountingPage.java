@@ -45,7 +45,8 @@ import tools.jackson.dataformat.csv.CsvWriteFeature;
 
 /** The privacy officer's page: who accessed what and when, as a table, as CSV and with proofs. The template escapes every value. */
 public final class AccountingPage {
-    static final List<String> FIELDS = List.of("patient", "agent", "first_day", "last_day", "zone", "exclude_source");
+    static final List<String> FIELDS =
+            List.of("patient", "agent", "first_day", "last_day", "zone", "exclude_source", "saved_since");
 
     /** A person's name, or a reference in the wrong case. A distinguished name or an HL7 id may have spaces too. */
     private static final Pattern MISTAKEN_AGENT =
@@ -227,7 +228,8 @@ public final class AccountingPage {
         }
         Period period = new Period(parseDay(call, "first_day", zone, 0), parseDay(call, "last_day", zone, 1));
         return FhirSearchRequest.parseQuery(parameters, searches.getOwnMemberName())
-                .withEventPeriod(period);
+                .withEventPeriod(period)
+                .withSavePeriod(new Period(parseDay(call, "saved_since", zone, 0), null));
     }
 
     private static @Nullable Instant parseDay(Call call, String name, ZoneId zone, int addedDayCount) {
@@ -267,7 +269,8 @@ public final class AccountingPage {
     }
 
     private static String formatVerdict(SearchResult result) {
-        return PrintableText.formatText(Bytes.fromUtf8(result.formatVerdict()));
+        return PrintableText.formatText(
+                Bytes.fromUtf8(result.withoutUndeclaredSources().formatVerdict()));
     }
 
     private static void writeRow(List<String> cells, OutputStream output) throws IOException {

@@ -13,6 +13,7 @@ import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.EventTree;
 import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.PatientId;
+import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.client.input.PrintableText;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.http.SearchResult.Event;
@@ -60,7 +61,7 @@ final class AccountingRow {
                         hiddenCount == 0 || !namesPatient(tree, agent, allIds) || namesPatient(tree, agent, shownIds))
                 .toList();
         return Stream.of(
-                        formatTime(event, resource, zone),
+                        formatTime(resource, zone),
                         // Who accessed is the purpose of an accounting, so this list is never shortened.
                         agents.stream()
                                 .map(agent -> describeParticipant(tree, agent))
@@ -101,12 +102,13 @@ final class AccountingRow {
     }
 
     /** A time without an offset is shown as the event states it, since its zone is unknown. */
-    private static String formatTime(Event event, JsonNode resource, ZoneId zone) {
+    private static String formatTime(JsonNode resource, ZoneId zone) {
         String stated = selectTexts(resource, "occurredDateTime", "period.start", "occurredPeriod.start", "recorded")
                 .findFirst()
                 .orElse("not stated");
-        return event.time() != null && stated.matches(".*T.*(Z|[+-]\\d\\d:\\d\\d)")
-                ? TIME_FORMAT.format(event.time().atZone(zone))
+        TimeSpan time = TimeSpan.parse(stated);
+        return time != null && stated.matches(".*T.*(Z|[+-]\\d\\d:\\d\\d)")
+                ? TIME_FORMAT.format(time.start().atZone(zone))
                 : stated;
     }
 

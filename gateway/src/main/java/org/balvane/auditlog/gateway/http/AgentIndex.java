@@ -6,8 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -31,6 +35,8 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.gateway.http.AgentPostings.Posting;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -93,12 +99,8 @@ public final class AgentIndex {
     /** Returns null unless {@code query} asks for the whole log of {@code ownMember} by agent. A patient's key has the nodes' index. */
     @Nullable
     LocalIndex findIndex(LookupQuery query, String ownMember) {
-        EventCriterion agents = query.criteria().stream()
-                .filter(criterion -> criterion.parameter().isAgent())
-                .findFirst()
-                .orElse(null);
+        EventCriterion agents = query.findSubjectAgent();
         if (agents == null
-                || !query.keys().isEmpty()
                 || !query.savePeriod().equals(Period.ALL)
                 || !query.members().equals(List.of(ownMember))) {
             return null;
@@ -113,9 +115,14 @@ public final class AgentIndex {
                                 .map(AgentPostings::computeTerm))
                 .distinct()
                 .toList();
+        // An event outside the period can make an id ambiguous, and the postings show that only for the agent.
+        boolean hasOtherIds = query.criteria().stream()
+                        .filter(criterion -> criterion.parameter().matchesIds())
+                        .count()
+                > 1;
         return head -> {
             try {
-                return selectEntries(head, terms, query.eventPeriod());
+                return selectEntries(head, terms, hasOtherIds ? Period.ALL : query.eventPeriod());
             } catch (RocksDBException e) {
                 LOG.warn(
                         "Scanning, since the agent index is unusable: {}. To rebuild it, delete {} and restart",
@@ -126,6 +133,7 @@ public final class AgentIndex {
         };
     }
 
+    /** Selects the postings in {@code period}, and outside it one for each combination of ids, which shows their origin. */
     private LocalIndex.@Nullable Selection selectEntries(CertifiedCheckpoint head, List<String> terms, Period period)
             throws IOException, VerificationException, InterruptedException, RocksDBException {
         int shard = head.checkpoint().origin().shard();
@@ -135,6 +143,7 @@ public final class AgentIndex {
         try (RocksIterator rows = openDatabase().newIterator()) {
             for (String term : terms) {
                 Bytes prefix = startKey(shard, term).toBytes();
+                Set<Long> idHashes = new HashSet<>();
                 for (rows.seek(startKey(shard, term)
                                 .writeI64(firstIndex)
                                 .toBytes()
@@ -142,7 +151,9 @@ public final class AgentIndex {
                         rows.isValid() && Bytes.wrap(rows.key()).startsWith(prefix);
                         rows.next()) {
                     long index = new Decoder(Bytes.wrap(rows.key()).slice(prefix.length(), Long.BYTES)).readU64();
-                    if (index < treeSize && mayOverlap(Bytes.wrap(rows.value()), period)) {
+                    Decoder value = new Decoder(Bytes.wrap(rows.value()));
+                    long idHash = value.readI64();
+                    if (index < treeSize && (mayOverlap(value, period) || idHashes.add(idHash))) {
                         indexes.add(index);
                     }
                     if ((long) indexes.size() * READ_COST_ENTRY_COUNT > treeSize - firstIndex) {
@@ -204,7 +215,7 @@ public final class AgentIndex {
                                     .writeI64(entries.get(position).getIndex())
                                     .toBytes()
                                     .toByteArray(),
-                            encodeTime(posting.time()));
+                            encodeValue(posting));
                 }
             }
             batch.put(
@@ -235,15 +246,36 @@ public final class AgentIndex {
     private synchronized RocksDB openDatabase() throws IOException, RocksDBException {
         if (database == null) {
             Files.createDirectories(directory);
-            try (Options options = new Options()
-                    .setCreateIfMissing(true)
-                    .setWriteBufferSize(16 << 20)
-                    .setMaxOpenFiles(256)
-                    .setKeepLogFileNum(1)) {
-                database = RocksDB.open(options, directory.toString());
-            }
+            deleteOtherVersions();
+            database = openStore(directory);
         }
         return database;
+    }
+
+    /** Writes are not synced, so a power loss may keep a later one without an earlier one. Recovery stops at the first that is missing. */
+    static RocksDB openStore(Path directory) throws RocksDBException {
+        Properties properties = new Properties();
+        properties.setProperty("track_and_verify_wals", "true");
+        try (DBOptions databaseOptions = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
+                ColumnFamilyOptions familyOptions = new ColumnFamilyOptions();
+                Options options = new Options(databaseOptions, familyOptions)
+                        .setCreateIfMissing(true)
+                        .setWriteBufferSize(16 << 20)
+                        .setMaxOpenFiles(256)
+                        .setKeepLogFileNum(1)) {
+            return RocksDB.open(options, directory.toString());
+        }
+    }
+
+    private void deleteOtherVersions() throws IOException, RocksDBException {
+        try (Stream<Path> siblings = Files.list(directory.resolve("..").normalize());
+                Options options = new Options()) {
+            for (Path sibling : siblings.toList()) {
+                if (sibling.getFileName().toString().matches("\\d++-\\d++") && !Files.isSameFile(sibling, directory)) {
+                    RocksDB.destroyDB(sibling.toString(), options);
+                }
+            }
+        }
     }
 
     private static byte[] encodeRangeKey(int shard) {
@@ -256,19 +288,17 @@ public final class AgentIndex {
                 .writeRaw(Hash.compute(Bytes.fromUtf8(term)).toBytes().slice(0, TERM_HASH_BYTES));
     }
 
-    private static byte[] encodeTime(@Nullable TimeSpan time) {
-        return time == null
-                ? new byte[0]
-                : new Encoder()
-                        .writeI64(time.start().getEpochSecond())
-                        .writeI64(time.end().getEpochSecond() + 1)
-                        .toBytes()
-                        .toByteArray();
+    private static byte[] encodeValue(Posting posting) {
+        Encoder value = new Encoder().writeI64(posting.idHash());
+        TimeSpan time = posting.time();
+        if (time != null) {
+            value.writeI64(time.start().getEpochSecond()).writeI64(time.end().getEpochSecond() + 1);
+        }
+        return value.toBytes().toByteArray();
     }
 
-    private static boolean mayOverlap(Bytes encodedTime, Period period) {
-        Decoder decoder = new Decoder(encodedTime);
-        return encodedTime.length() == 0
+    private static boolean mayOverlap(Decoder decoder, Period period) {
+        return decoder.getRemainingLength() == 0
                 || period.overlaps(new TimeSpan(
                         Instant.ofEpochSecond(decoder.readI64()), Instant.ofEpochSecond(decoder.readI64())));
     }

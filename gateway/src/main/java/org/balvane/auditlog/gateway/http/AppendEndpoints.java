@@ -40,8 +40,8 @@ public final class AppendEndpoints {
     private CompletableFuture<Reply> appendEntry(Call call, ParserVersion version) {
         var _ = DisclosureWriter.isRequested(call);
         Bytes data = checkEntryLength(call.decodeBody());
-        Batch batch = version == ParserVersion.CURRENT
-                ? routeBody(call, data, true)
+        Batch batch = version.splitsRecords()
+                ? routeBody(call, data, true, version)
                 : new Batch(List.of(KeyedRecord.create(data, List.of(), call.getDefaultKey(), null)), 0, "", List.of());
         CompletableFuture<Receipt> result =
                 batch.records().size() == 1 && batch.unkeyedRecords().isEmpty()
@@ -72,14 +72,14 @@ public final class AppendEndpoints {
         if (call.headers().contains("If-None-Exist")) {
             throw new FormatException("If-None-Exist " + Fhir.CONDITIONAL_CREATE_PROBLEM);
         }
-        Bytes data = checkEntryLength(call.decodeText());
+        Bytes data = checkEntryLength(Fhir.stripIndentation(call.decodeText()));
         JsonRecords.countTokens(data);
         if (!Fhir.readResourceType(data).equals("AuditEvent")) {
             throw new FormatException(
                     "expected a JSON object whose resourceType is AuditEvent; post a Bundle to /fhir");
         }
-        KeyedRecord record = version == ParserVersion.CURRENT
-                ? routeBody(call, data, false).records().getFirst()
+        KeyedRecord record = version.splitsRecords()
+                ? routeBody(call, data, false, version).records().getFirst()
                 : routeAsEarlierRelease(call, data);
         call.reservation().add((record.entries().size() - 1L) * FHIR_RECEIPT_BYTES);
         return appender.appendRecord(call, record, version)
@@ -87,10 +87,15 @@ public final class AppendEndpoints {
     }
 
     CompletableFuture<Reply> appendFhirBatch(Call call) {
-        FhirBatch request = new FhirBatch(call, appender.createParserContext(call));
+        FhirBatch request = new FhirBatch(call, appender.createParserContext(call), ParserVersion.CURRENT);
         return appender.appendOrReplay(
                 call,
-                version -> appender.appendBatch(call, request.getBatch(), version)
+                version -> appender.appendBatch(
+                                call,
+                                version == ParserVersion.MENTIONS_AS_EVENTS
+                                        ? new FhirBatch(call, appender.createParserContext(call), version).getBatch()
+                                        : request.getBatch(),
+                                version)
                         .thenApply(receipts -> request.createReply(receipts, receiptWriter)),
                 (receipts, count) -> {
                     if (count != request.countReceipts()) {
@@ -132,13 +137,13 @@ public final class AppendEndpoints {
     }
 
     /** Routes a body that is one record. {@link BatchBuilder} describes {@code isOpaque}. */
-    private Batch routeBody(Call call, Bytes data, boolean isOpaque) {
+    private Batch routeBody(Call call, Bytes data, boolean isOpaque, ParserVersion version) {
         BatchParser.Context context = appender.createParserContext(call);
         BatchBuilder builder =
                 new BatchBuilder(call, new BatchProblems(call), context.limits(), data.length(), isOpaque);
         builder.addRecord(
                 data,
-                RecordRouter.create(null, context.fhirServer())
+                new RecordRouter(record -> version.extractEvents(record, context.fhirServer()), null)
                         .routeRecord(data, MissingNode.getInstance(), call.findRoutingKey()),
                 null);
         return builder.build();

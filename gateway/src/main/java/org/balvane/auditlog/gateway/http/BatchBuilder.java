@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
@@ -151,6 +152,12 @@ final class BatchBuilder {
             if (isPlaintext && Entry.isSealed(slice)) {
                 problems.reportProblem(Appender.SEALED_PREFIX_PROBLEM);
                 slice = slice.slice(0, 1);
+            }
+            // Padding inside a long record can make one of its parts look like an event, so that part is cut again.
+            while (slice.length() < data.length()
+                    && !EventExtractor.extractEvents(slice).events().isEmpty()
+                    && EventExtractor.extractEvents(data).events().isEmpty()) {
+                slice = slice.slice(0, slice.length() / 2);
             }
             if (start > 0 && sliceIdentity != null) {
                 sliceIdentity = sliceIdentity.computeSuccessor(slice);

@@ -30,6 +30,7 @@ final class BatchParser {
     private final Predicate<Idempotency> isStored;
     private final @Nullable JsonPointer idPointer;
     private final @Nullable JsonPointer recordPointer;
+    private final @Nullable String fhirServer;
     private final RecordRouter router;
     private final BatchProblems problems;
     private final BatchBuilder builder;
@@ -37,10 +38,12 @@ final class BatchParser {
     private BatchParser(Call call, ParserVersion version, Context context, int bodyLength, boolean isJson) {
         this.call = call;
         this.version = version;
+        this.fhirServer = context.fhirServer();
         this.isStored = context.isStored();
         this.idPointer = findPointer(call, "id_pointer", isJson);
         this.recordPointer = findPointer(call, "record_pointer", isJson);
-        this.router = RecordRouter.create(findPointer(call, "key_pointer", isJson), context.fhirServer());
+        this.router =
+                RecordRouter.create(findPointer(call, "key_pointer", isJson), recordPointer, context.fhirServer());
         this.problems = new BatchProblems(call);
         this.builder = new BatchBuilder(call, problems, context.limits(), bodyLength, !isJson);
     }
@@ -136,10 +139,16 @@ final class BatchParser {
         return JsonRecords.parse(text);
     }
 
-    /** Returns the value whose JSON text is the string at {@code record_pointer}, or a missing node if there is none. */
+    /** Returns the object at {@code record_pointer}, or the value whose JSON text is the string there, or else a missing node. */
     private JsonNode parseWrappedRecord(Bytes data, JsonNode text) {
+        if (text.isObject()) {
+            return text;
+        }
         if (!text.isString()) {
-            builder.reportMissingKey("record_pointer " + recordPointer + " selects no string");
+            builder.reportMissingKey("record_pointer " + recordPointer + " selects no string or object");
+            return MissingNode.getInstance();
+        }
+        if (router.keyPointer() == null && version.splitsRecords()) {
             return MissingNode.getInstance();
         }
         try {
@@ -155,7 +164,11 @@ final class BatchParser {
     private Routing routeRecord(Bytes data, JsonNode value, ParserVersion routingVersion) {
         RecordRouter selected = routingVersion == ParserVersion.CURRENT
                 ? router
-                : new RecordRouter(record -> EarlierPatientKeys.extractEvents(record, value), router.keyPointer());
+                : new RecordRouter(
+                        record -> routingVersion.splitsRecords()
+                                ? routingVersion.extractEvents(record, fhirServer)
+                                : EarlierPatientKeys.extractEvents(record, value),
+                        router.keyPointer());
         return selected.routeRecord(data, value, call.findRoutingKey());
     }
 

@@ -58,7 +58,7 @@ final class EarlierPatientKeys {
         }
         List<PatientId> ids =
                 patients.keys.stream().map(key -> new PatientId(key, null)).toList();
-        return new Extraction(List.of(new AuditEvent(List.of(record), record, ids)), true);
+        return new Extraction(List.of(new AuditEvent(List.of(record), record, ids)), List.of(), List.of(), true);
     }
 
     /** Returns {@code Patient/ID} of the first entity that refers to a patient by a valid id. */

@@ -41,6 +41,16 @@ final class Fhir {
                 : JsonRecords.parse(value).asString("");
     }
 
+    /** A line that starts with a tab continues another record, so readers would not take {@code body} for an event. */
+    static Bytes stripIndentation(Bytes body) {
+        int length = 0;
+        boolean hasTab = false;
+        for (; length < body.length() && " \t".indexOf(body.array()[body.offset() + length]) >= 0; length++) {
+            hasTab |= body.array()[body.offset() + length] == '\t';
+        }
+        return hasTab ? body.slice(length, body.length() - length) : body;
+    }
+
     /** Returns the only event of the stored {@code data}, without a Bundle or envelope around it, or null unless it is FHIR's. */
     static @Nullable Bytes findAuditEvent(Bytes data) {
         List<AuditEvent> events = EventExtractor.extractEvents(data).events();

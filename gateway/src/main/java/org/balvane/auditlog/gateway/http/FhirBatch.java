@@ -52,9 +52,9 @@ final class FhirBatch {
     private final BatchBuilder builder;
     private final List<Result> results = new ArrayList<>();
 
-    FhirBatch(Call call, BatchParser.Context context) {
+    FhirBatch(Call call, BatchParser.Context context, ParserVersion version) {
         this.call = call;
-        Bytes body = call.decodeText();
+        Bytes body = Fhir.stripIndentation(call.decodeText());
         long tokenCount = JsonRecords.countTokens(body);
         type = Fhir.readText(body, "type");
         if (!Fhir.readResourceType(body).equals("Bundle") || (!type.equals("batch") && !type.equals("transaction"))) {
@@ -66,7 +66,7 @@ final class FhirBatch {
         Bytes array = JsonRecords.findProperty(body, "entry");
         List<Bytes> entries = array == null ? List.of() : JsonRecords.splitValues(array, Batch.MAX_ENTRY_COUNT + 1);
         FormatException.checkRange("the number of entries", entries.size(), 0, Batch.MAX_ENTRY_COUNT);
-        Extraction extraction = EventExtractor.extractEvents(body, context.fhirServer());
+        Extraction extraction = version.extractEvents(body, context.fhirServer());
         if (extraction.events().isEmpty() && !extraction.isComplete()) {
             throw new FormatException(
                     "the events of the Bundle cannot be read within the gateway's limits; expected fewer entries or patients");
@@ -126,7 +126,9 @@ final class FhirBatch {
             Bytes resource = JsonRecords.findProperty(entry, "resource");
             AuditEvent event = resource == null ? null : eventsByOffset.get(resource.offset());
             results.add(
-                    event == null ? Result.UNSUPPORTED : addEvent(event, JsonRecords.findProperty(entry, "request")));
+                    event == null
+                            ? Result.UNSUPPORTED
+                            : addEvent(event, JsonRecords.findProperty(entry, "request"), extraction.isComplete()));
             if (event != null && results.getLast().equals(Result.CREATED)) {
                 event.slices().stream()
                         .filter(slice -> isSliceOf(slice, body))
@@ -146,7 +148,7 @@ final class FhirBatch {
         return slice.array() == body.array();
     }
 
-    private Result addEvent(AuditEvent event, @Nullable Bytes request) {
+    private Result addEvent(AuditEvent event, @Nullable Bytes request, boolean isBundleComplete) {
         String method = Fhir.readText(request, "method");
         if (!method.isEmpty() && !method.equals("POST")) {
             return new Result(HttpResponseStatus.BAD_REQUEST, "request.method is not supported; expected POST");
@@ -158,7 +160,9 @@ final class FhirBatch {
             return new Result(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(event.getLength()));
         }
-        Routing routing = new RecordRouter(_ -> new Extraction(List.of(event), true), null)
+        boolean isComplete =
+                isBundleComplete || EventExtractor.extractEvents(event.data()).isComplete();
+        Routing routing = new RecordRouter(_ -> new Extraction(List.of(event), List.of(), List.of(), isComplete), null)
                 .routeRecord(event.resource(), MissingNode.getInstance(), call.findRoutingKey());
         if (!routing.missingKeys().isEmpty()) {
             return new Result(

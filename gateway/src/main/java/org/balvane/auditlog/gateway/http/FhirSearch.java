@@ -8,9 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.EntryMetadata;
 import org.balvane.auditlog.client.event.EventTree;
 import org.balvane.auditlog.format.Bytes;
@@ -147,12 +149,37 @@ public final class FhirSearch {
         return url.toString();
     }
 
+    /** Returns the URL at which the caller reaches the gateway. The headers of a reverse proxy affect only that caller's own links. */
     private String formatOrigin(Call call) {
-        String host = call.headers().get(HttpHeaderNames.HOST);
-        if (host == null) {
-            throw new HttpError(
-                    HttpResponseStatus.BAD_REQUEST, "expected a Host header, for the links of the searchset");
-        }
-        return (usesTls || call.headers().contains("X-Forwarded-Proto", "https", true) ? "https://" : "http://") + host;
+        String host = findForwardedValue(call, "host", "X-Forwarded-Host")
+                .or(() -> Optional.ofNullable(call.headers().get(HttpHeaderNames.HOST)))
+                .orElseThrow(() -> new HttpError(
+                        HttpResponseStatus.BAD_REQUEST, "expected a Host header, for the links of the searchset"));
+        boolean isSecure = usesTls
+                || findForwardedValue(call, "proto", "X-Forwarded-Proto")
+                        .filter("https"::equalsIgnoreCase)
+                        .isPresent();
+        String prefix = findFirstElement(call, "X-Forwarded-Prefix")
+                .filter(path -> path.startsWith("/"))
+                .orElse("");
+        return (isSecure ? "https://" : "http://") + host + prefix.replaceFirst("/$", "");
+    }
+
+    /** Returns {@code parameter} of RFC 7239's {@code Forwarded}, or else the value of {@code header}. */
+    private static Optional<String> findForwardedValue(Call call, String parameter, String header) {
+        return findFirstElement(call, "Forwarded").stream()
+                .flatMap(element -> Stream.of(element.split(";", -1)))
+                .map(pair -> pair.strip().split("=", 2))
+                .filter(pair -> pair.length == 2 && pair[0].equalsIgnoreCase(parameter))
+                .map(pair -> pair[1].replace("\"", ""))
+                .findFirst()
+                .or(() -> findFirstElement(call, header));
+    }
+
+    /** Each proxy appends an element, so the first is that of the proxy nearest to the caller. */
+    private static Optional<String> findFirstElement(Call call, String header) {
+        return Optional.ofNullable(call.headers().get(header))
+                .map(value -> value.split(",", -1)[0].strip())
+                .filter(value -> !value.isEmpty());
     }
 }

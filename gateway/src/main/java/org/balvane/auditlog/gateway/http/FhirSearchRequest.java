@@ -66,7 +66,7 @@ final class FhirSearchRequest {
                     .forEach(value -> criteria.add(new EventCriterion(parameter, listSpellings(parameter, value))));
         }
         return LookupQuery.forEvents(keys, criteria)
-                .withEventPeriod(FhirDates.parsePeriod("date", listValues(parameters, "date")))
+                .withEventOrRecordedPeriod(FhirDates.parsePeriod("date", listValues(parameters, "date")))
                 .withSavePeriod(FhirDates.parsePeriod("_lastUpdated", listValues(parameters, "_lastUpdated")))
                 .withMembers(
                         parameters.getOrDefault("member", List.of(ownMember)).toArray(String[]::new))
@@ -84,7 +84,7 @@ final class FhirSearchRequest {
         return value;
     }
 
-    /** An entity that ATNA names by an HL7 identifier is converted to {@code SYSTEM|VALUE}. */
+    /** An entity that ATNA names by an HL7 identifier is converted to {@code SYSTEM|VALUE}. An agent keeps both forms. */
     private static List<String> listSpellings(Parameter parameter, String value) {
         boolean isEntity = parameter == Parameter.ENTITY || parameter == Parameter.ENTITY_IDENTIFIER;
         return splitAlternatives(parameter.getLabel(), value).stream()

@@ -93,6 +93,7 @@ public final class Router {
                 "member",
                 "exclude_source",
                 "complete",
+                "scan",
                 "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts", appendOrRead, reads::listReceipts, "from", "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts/" + INDEX, appendOrRead, reads::readReceipt);

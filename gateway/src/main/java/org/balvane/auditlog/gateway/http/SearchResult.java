@@ -32,6 +32,11 @@ record SearchResult(
         return verdict.isComplete() && otherMatchCount == 0;
     }
 
+    /** Returns this result without the keys in its verdict that may be other patients'. */
+    SearchResult withoutUndeclaredSources() {
+        return new SearchResult(id, caller, time, events, otherMatchCount, verdict.withoutUndeclaredSources());
+    }
+
     String formatVerdict() {
         return (otherMatchCount == 0
                         ? ""

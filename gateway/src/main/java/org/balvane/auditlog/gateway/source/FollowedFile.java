@@ -56,6 +56,10 @@ final class FollowedFile {
         this.cursor = cursor;
         index = new RecordIndex(context.spool(), source.name(), cursor);
         observedChangeNanos = cursor.verifiedChangeNanos;
+        if (cursor.state == FileCursor.State.PRESENT && cursor.getSavedEnd() < cursor.size) {
+            // A stored cursor does not show whether it was ever read to its end. An unknown creation time is 0.
+            unreadSinceMillis = TimeUnit.NANOSECONDS.toMillis(cursor.birthNanos);
+        }
         spooler = new RecordSpooler(source, context, this, cursor, index);
         unseenWrites = new UnseenWrites(context.inodeWatcher());
     }
@@ -412,7 +416,7 @@ final class FollowedFile {
         batch.addGap(cause, getGapStartMillis(), getPath() + ": " + detail);
     }
 
-    private long getGapStartMillis() {
+    long getGapStartMillis() {
         return Math.min(cursor.timeMillis, unreadSinceMillis);
     }
 

@@ -23,6 +23,7 @@ import org.balvane.auditlog.gateway.store.Position;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -59,7 +60,9 @@ final class SourceBatch {
     SourceBatch addRecord(Bytes key, Bytes data, RecordRouter router) throws InterruptedException {
         recordCount++;
         Routing routing = router.routeRecord(
-                data, router.keyPointer() == null ? MissingNode.getInstance() : parseRecord(data), key);
+                data,
+                router.keyPointer() == null ? MissingNode.getInstance() : parseRecord(data, router.recordPointer()),
+                key);
         routing.missingKeys().forEach(this::reportMissingKey);
         long routedBytes = 0;
         boolean hasOversizePart = false;
@@ -96,9 +99,13 @@ final class SourceBatch {
         byteCount += data.length() + MAX_ENVELOPE_BYTES;
     }
 
-    private JsonNode parseRecord(Bytes data) {
+    private JsonNode parseRecord(Bytes data, @Nullable JsonPointer recordPointer) {
         try {
-            return JsonRecords.parse(data);
+            JsonNode root = JsonRecords.parse(data);
+            JsonNode content = recordPointer == null ? root : root.at(recordPointer);
+            return recordPointer != null && content.isString()
+                    ? JsonRecords.parse(JsonRecords.encodeKey(content.asString()))
+                    : content;
         } catch (FormatException e) {
             reportMissingKey("key_pointer needs JSON: " + e.getMessage());
             return MissingNode.getInstance();

@@ -18,7 +18,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
+import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,13 +156,40 @@ final class BatchParserTest {
     @Test
     void keepsTheBytesOfARecordThatQuotesEvents() {
         String statement = "INSERT " + createBundle(2, "");
-        for (String record :
-                List.of("{'user':'u','sql':'" + statement.replace("'", "\\'") + "'}", statement + "; " + statement)) {
+        for (String record : List.of(
+                "{'user':'u','sql':'" + statement.replace("'", "\\'") + "'}",
+                statement,
+                statement + "; " + statement)) {
             Batch batch = parseBatch("", "text/plain", record);
 
             assertThat(batch.records()).map(BatchParserTest::decodeData).containsExactly(record);
-            assertThat(listKeys(batch)).containsExactly("Patient/0", "Patient/1");
+            assertThat(listKeys(batch)).containsExactly("caller");
         }
+    }
+
+    @Test
+    void routesAWrappedEventOnlyWithARecordPointer() {
+        String record =
+                "{'host':'a','line':'{\\'resourceType\\':\\'AuditEvent\\',\\'patient\\':{\\'reference\\':\\'Patient/1\\'}}'}";
+        Batch batch = parseBatch("record_pointer=/line", Reply.NDJSON, record);
+
+        assertThat(listKeys(parseBatch("", Reply.NDJSON, record))).containsExactly("caller");
+        assertThat(listKeys(batch)).containsExactly("Patient/1");
+        assertThat(decodeData(batch.records().getFirst())).contains(record);
+    }
+
+    @Test
+    void noPartOfAnOversizeRecordIsAnEvent() {
+        String record = "x".repeat(Limits.MAX_ENTRY_BYTES) + createBundle(1, "");
+        Batch batch = parseBatch("on_invalid=save", "text/plain", record);
+
+        assertThat(batch.records().stream().map(BatchParserTest::decodeData).collect(Collectors.joining()))
+                .isEqualTo(record);
+        assertThat(batch.records())
+                .allMatch(
+                        part -> EventExtractor.extractEvents(part.hashedEntry().data())
+                                .events()
+                                .isEmpty());
     }
 
     @Test
@@ -169,6 +199,36 @@ final class BatchParserTest {
 
         assertThat(listKeys(batch)).containsExactly("caller");
         assertThat(batch.unkeyedRecords()).hasSize(1);
+    }
+
+    @Test
+    void aFhirBatchDeclaresOnlyTheEventsThatItCouldRead() {
+        String unreadable = "'entity':[{'query':'" + Bytes.fromUtf8("<a>&</a>").toBase64() + "'}],";
+        String bundle = createBundle(2, "")
+                .replace("'id':'b'", "'type':'batch'")
+                .replaceFirst("'patient'", unreadable + "'patient'");
+        Call call = createCall("", Reply.JSON, bundle.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+
+        assertThat(new FhirBatch(call, new BatchParser.Context(LIMITS, null, _ -> false), ParserVersion.CURRENT)
+                        .getBatch()
+                        .records())
+                .map(record -> record.classifier().apply(record.entries().getFirst()))
+                .containsExactly(EntryClass.UNDECLARED, EntryClass.EVENT);
+    }
+
+    @Test
+    void thePreviousParserReproducesTheEntriesOfARetry() {
+        String event = "{\"resourceType\":\"AuditEvent\",\"agent\":[{\"who\":{\"reference\":\"Practitioner/4\"}}]}";
+        String wrapped = "{\"m\":" + event.replace("Practitioner", "https://b/Patient") + "}";
+        Call call = createCall("", Reply.NDJSON, (event + "\n" + wrapped).getBytes(StandardCharsets.UTF_8));
+
+        Batch batch = BatchParser.parse(
+                call, ParserVersion.MENTIONS_AS_EVENTS, new BatchParser.Context(LIMITS, "https://a", _ -> false));
+
+        assertThat(batch.records())
+                .map(record -> record.hashedEntry().data().toUtf8())
+                .containsExactly(event, wrapped);
+        assertThat(listKeys(batch)).containsExactly("caller", "Patient/4");
     }
 
     @Test
@@ -271,17 +331,23 @@ final class BatchParserTest {
     }
 
     private static Batch parseBatch(String query, String type, byte[] content, Predicate<Idempotency> isStored) {
+        return BatchParser.parse(
+                createCall(query, type, content),
+                ParserVersion.CURRENT,
+                new BatchParser.Context(LIMITS, null, isStored));
+    }
+
+    private static Call createCall(String query, String type, byte[] content) {
         MemoryBudget.Reservation reservation = createReservation();
         RequestBody body = new RequestBody(reservation);
         body.append(Unpooled.wrappedBuffer(content));
-        Call call = new Call(
+        return new Call(
                 "caller",
                 new DefaultHttpHeaders().set("Content-Type", type),
                 new QueryStringDecoder("/?" + query),
                 Pattern.compile("").matcher(""),
                 body,
                 reservation);
-        return BatchParser.parse(call, ParserVersion.CURRENT, new BatchParser.Context(LIMITS, null, isStored));
     }
 
     private static String createBundle(int eventCount, String elements) {

@@ -95,7 +95,8 @@ final class AccountingPageIT {
     @Test
     void theVerdictCanLeaveOutASourceWithoutPatientKeys() throws Exception {
         try (GatewayProcess other = new GatewayProcess(cluster, 2, "http.timeout_seconds = 60").start()) {
-            assertThat(other.post("/v1/entries", "a door opened", "Routing-Key", "doors")
+            assertThat(other.post("/v1/entries", "a door opened").statusCode()).isEqualTo(201);
+            assertThat(other.post("/v1/entries", "a chart was read", "Routing-Key", "MRN4711")
                             .statusCode())
                     .isEqualTo(201);
 
@@ -103,14 +104,37 @@ final class AccountingPageIT {
                             .select("#verdict")
                             .text())
                     .startsWith("Incomplete")
-                    .contains("doors");
-            assertThat(Jsoup.parse(submitForm(other, "patient=Patient%2F17&exclude_source=doors")
+                    .contains("shipper")
+                    .doesNotContain("MRN4711");
+            assertThat(Jsoup.parse(submitForm(other, "patient=Patient%2F17&exclude_source=shipper,MRN4711")
                                     .body())
                             .select("#verdict")
                             .text())
                     .startsWith("Complete")
-                    .contains("doors");
+                    .contains("shipper");
         }
+    }
+
+    @Test
+    void aPeriodThatEndsWithADateKeepsItsExactStart() throws Exception {
+        appendRecord(FhirSearchIT.createEvent("period", 9, "Practitioner/period", List.of("Patient/period"))
+                .replace(
+                        "\"recorded\"",
+                        "\"period\":{\"start\":\"2026-03-08T15:30:00Z\",\"end\":\"2026-03-08\"},\"recorded\""));
+
+        assertThat(Jsoup.parse(submitForm("patient=Patient%2Fperiod&zone=UTC").body())
+                        .select("tbody td:eq(0)")
+                        .text())
+                .isEqualTo("2026-03-08 15:30:00 +00:00");
+    }
+
+    @Test
+    void theFormCanLeaveOutEntriesThatWereSavedEarlier() throws Exception {
+        Document page = Jsoup.parse(submitForm("patient=Patient%2F17&zone=UTC&saved_since=2020-01-02")
+                .body());
+
+        assertThat(page.select("input[name=saved_since]").val()).isEqualTo("2020-01-02");
+        assertThat(page.select("#verdict").text()).contains("saved since 2020-01-02T00:00:00Z");
     }
 
     @Test

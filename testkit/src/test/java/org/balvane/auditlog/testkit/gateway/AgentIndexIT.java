@@ -38,6 +38,17 @@ final class AgentIndexIT {
             expectEvents(gateway, "agent=7,Practitioner/8&date=2026-03-08", 1, "provably complete");
             expectEvents(gateway, "agent.identifier=nurse4", 1, "provably complete");
             expectEvents(gateway, "agent=https://a/fhir/Practitioner/7", 0, "another person");
+            for (String event : List.of(
+                    FhirSearchIT.createEvent("a", 1, "https://a/Practitioner/twin", List.of("Patient/a")),
+                    FhirSearchIT.createEvent("b", 9, "https://b/Practitioner/twin", List.of("Patient/b")),
+                    FhirSearchIT.createEvent("c", 20, "Practitioner/late", List.of("Patient/c"))
+                            .replace("\"recorded\"", "\"occurredDateTime\":\"2026-03-01T10:00:00Z\",\"recorded\""))) {
+                assertThat(gateway.post("/v1/entries", event).statusCode()).isEqualTo(201);
+            }
+            expectEvents(gateway, "agent=Practitioner/twin&date=2026-03-09", 0, "another person");
+            expectEvents(gateway, "agent=Practitioner/late&date=2026-03-01", 1, "provably complete");
+            expectEvents(gateway, "agent=Practitioner/late&date=2026-03-20", 1, "provably complete");
+            expectEvents(gateway, "agent=Practitioner/late&date=2026-03-10", 0, "provably complete");
 
             gateway.kill();
             appendEvents(gateway.start(), 4500, 5000);

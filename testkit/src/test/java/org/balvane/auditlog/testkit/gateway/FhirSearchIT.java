@@ -231,6 +231,28 @@ final class FhirSearchIT {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Forwarded | for=a;Host="audit.example:8443";proto=https, host=inner | https://audit.example:8443/log/fhir/
+            X-Forwarded-Host | audit.example, inner | http://audit.example/log/fhir/
+            """)
+    void linksNameTheReverseProxy(String header, String value, String expectedStart) throws Exception {
+        HttpResponse<String> page = gateway.send(gateway.createRequest("reader", "/fhir/AuditEvent?patient=17&_count=1")
+                .headers(header, value, "X-Forwarded-Prefix", "/log/"));
+
+        assertThat(GatewayProcess.JSON.readTree(page.body()).get("link"))
+                .hasSize(2)
+                .allMatch(link -> link.get("url").asString().startsWith(expectedStart));
+    }
+
+    @Test
+    void aLookupTakesTheScanParameter() throws Exception {
+        assertThat(gateway.send(gateway.createRequest("reader", "/v1/lookup?scan=true")
+                                .header("Routing-Key", "Patient/a"))
+                        .body())
+                .contains("\"match_count\":1");
+    }
+
     @Test
     void onlyItsCallerGetsTheNextPage() throws Exception {
         String next = "/fhir/AuditEvent?"

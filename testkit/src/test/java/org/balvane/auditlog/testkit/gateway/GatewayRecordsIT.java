@@ -367,14 +367,16 @@ class GatewayRecordsIT {
     }
 
     @Test
-    void findsThePatientsOfAWrappedEvent() throws Exception {
+    void findsThePatientsOfAWrappedEventAtItsRecordPointer() throws Exception {
         String wrapped = "{\"resourceType\":\"Other\",\"event\":" + EVENT.formatted("i") + "}";
         String row = "[null," + EVENT.formatted("j") + "]";
 
-        postBatch("", wrapped + "\n" + row);
+        postBatch("?record_pointer=/event", wrapped);
+        postBatch("?record_pointer=/1", row);
 
-        expectUnderEachKey(wrapped, "Patient/i-2");
-        expectUnderEachKey(row, "mrn|j");
+        String stored = "{\"auditlog_record_pointer\":\"%s\",\"record\":%s}";
+        expectUnderEachKey(stored.formatted("/event", wrapped), "Patient/i-2");
+        expectUnderEachKey(stored.formatted("/1", row), "mrn|j");
     }
 
     @Test

@@ -102,7 +102,8 @@ final class IndexedLookupIT {
     void findsTheEventsOfAPatientUnderAnyKeyAndTagSecret() throws Exception {
         Result result = assertEqualsScan(createQuery("Patient/17"));
 
-        assertThat(result.matches()).hasSize(20 + 5);
+        assertThat(result.matches()).hasSize(20 + 4);
+        assertThat(assertEqualsScan(createQuery("Patient/plain-17")).matches()).containsExactly("in plaintext");
         assertThat(result.verdict().isComplete()).isTrue();
         assertThat(result.countIndexed()).isGreaterThan(16_000);
     }
@@ -235,7 +236,7 @@ final class IndexedLookupIT {
         assertThat(verdict.shards()).anyMatch(range -> range.indexedCount() > 0);
     }
 
-    /** Adds five matches of Patient/17, of which two lie under its tag, and records that are omissions. */
+    /** Adds four matches of Patient/17, of which two lie under its tag, and records that are omissions. */
     private static void appendUnusualRecords() throws Exception {
         postRecords(1, _ -> createEvent("two", PATIENT.formatted(5000) + "," + PATIENT.formatted(17)));
         postRecords(1, _ -> createEvent("system", IDENTIFIER.formatted("{\"system\":\"urn:mrn\",\"value\":\"77\"}")));
@@ -262,7 +263,7 @@ final class IndexedLookupIT {
                         ClientConfig.read(cluster.getDirectory().getMember(2).getClientFile()),
                         ClientOptions.DEFAULT.withPlaintext(true))) {
             appendEntries(sealing, 300, number -> createEntry("Patient/" + number, "of another member"));
-            appendEntries(plaintext, 300, number -> createEntry("Patient/" + number, "in plaintext"));
+            appendEntries(plaintext, 300, number -> createEntry("Patient/plain-" + number, "in plaintext"));
         }
     }
 

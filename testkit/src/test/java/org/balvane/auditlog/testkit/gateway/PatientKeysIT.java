@@ -38,6 +38,7 @@ class PatientKeysIT {
                 files = [
                   {name = 'ehr', directory = '%1$s', pattern = 'ehr.json', format = 'jsonlog', fhir_base = 'https://a/fhir'},
                   {name = 'app', directory = '%1$s', pattern = 'app.json', format = 'jsonlog', key_pointer = '/p'},
+                  {name = 'container', directory = '%1$s', pattern = 'container.json', format = 'jsonlog', record_pointer = '/log'},
                   {name = 'export', directory = '%1$s', pattern = 'export.json', format = 'jsonlog'}]
                 callers = [
                   {name = 'shipper', token_file = 'shipper.token', permissions = ['append']},
@@ -150,6 +151,15 @@ class PatientKeysIT {
         assertThat(gateway.readAllEntries())
                 .anyMatch(entry -> GatewayProcess.decodeField(entry, "key").startsWith("auditlog:unkeyed:"));
         assertThat(gateway.readLog()).contains("app: key_pointer selects an object, a Boolean or a decimal number");
+    }
+
+    @Test
+    void readsAWrappedEventOfAFileAtItsRecordPointer() throws Exception {
+        String line = "{\"log\":" + createEvent("wrapped") + "}";
+        Files.writeString(root.resolve("logs/container.json"), line + "\n");
+
+        gateway.expectEntries(
+                "Patient/wrapped", List.of("{\"auditlog_record_pointer\":\"/log\",\"record\":" + line + "}"));
     }
 
     @Test

@@ -1,0 +1,28 @@
+# A database user forged an access, or erased its own statement
+
+**Found by.** Independent testers (models), with PostgreSQL's `stderr`, `csvlog` and `jsonlog`.
+
+**How it showed.** An AuditEvent sent as an SQL statement became a row of a patient's accounting. A statement whose string literals looked
+like the start and the end of a Bundle was split, and the SQL between them was dropped with the Bundle's own elements.
+
+**Cause.** The extractor found events at any depth, and then guessed from the surrounding text whether they were wrapped or quoted. Each
+caller had to remember that guess (`isSplittable`). No rule on content tells a shipper's `{"message":EVENT}` from PostgreSQL's
+`{"statement":EVENT}`.
+
+**Fix.** An event is the whole record, the text after a syslog header, the value at a declared pointer, or an entry of a Bundle that is one
+of those (`RecordFraming`). The first pass does not look into JSON strings, so no text in a field changes a record's events. Everything else
+is in `Extraction.mentions`, which only produces omissions. Readers apply the same rule, so stored forgeries are no matches either.
+
+- PostgreSQL starts each further line of a statement with a tab, so a single line that starts with one is a mention.
+- Padding could make one part of an oversize record a whole event. An entry under a reserved key is no event, and HTTP cuts such a part again.
+- Readers do not know `record_pointer`, so the stored record states it (`DeclaredEnvelope`). Storing the bare event and its envelope apart
+  was rejected: the envelope is a record without patient keys, and would make every lookup incomplete. For the same reason each event of a
+  split syslog message now keeps the header.
+- `EarlierEventExtractor` keeps the previous rules, only to recognize the retry of a request with an idempotency key.
+
+**Tests.** `EventSearchTest.aMentionIsAnOmissionAndNoMatch` and `aPartOfAnOversizeRecordIsNoEvent`, `EventPropertyTest`, and
+`BatchParserTest.keepsTheBytesOfARecordThatQuotesEvents`, `routesAWrappedEventOnlyWithARecordPointer` and `noPartOfAnOversizeRecordIsAnEvent`.
+
+**Cost.** Events inside other JSON need `record_pointer`, and those that are already stored are omissions. A forgery that 4850d3b2 split off
+its record is stored as a bare event, which no reader can recognize. In a `lines` source whose users can write whole unindented lines, a line
+is still an event.
