@@ -156,7 +156,7 @@ public final class Gateway {
                         sources.getProblems(),
                         metrics,
                         new StatusPage(statusClient)));
-        httpListener = new HttpListener(settings.http(), files.httpTls(), router, metrics);
+        httpListener = new HttpListener(settings.http(), files.httpTls(), files.callers(), router, metrics);
         supervisor.start(
                 "certificates",
                 new CertificateReloader(files, List.of(client, spoolClient, statusClient), earlierProducers, metrics)

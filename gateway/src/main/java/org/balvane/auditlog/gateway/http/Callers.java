@@ -58,10 +58,13 @@ public final class Callers {
         return tokenHashesByName.getOrDefault(name, Hash.ZERO);
     }
 
+    boolean hasKnownToken(HttpHeaders headers) {
+        return findCaller(headers) != null;
+    }
+
     /** Returns the name of the caller, who has one of {@code permissions}. */
     String authorize(HttpHeaders headers, Set<Permission> permissions) {
-        GatewaySettings.Caller caller = callersByTokenHash.get(
-                Hash.compute(Bytes.fromUtf8(extractToken(headers.get(HttpHeaderNames.AUTHORIZATION, "")))));
+        GatewaySettings.Caller caller = findCaller(headers);
         if (caller == null) {
             throw new HttpError(
                     HttpResponseStatus.UNAUTHORIZED,
@@ -74,6 +77,11 @@ public final class Callers {
                             + permissions.toString().toLowerCase(Locale.ROOT));
         }
         return caller.name();
+    }
+
+    private GatewaySettings.@Nullable Caller findCaller(HttpHeaders headers) {
+        return callersByTokenHash.get(
+                Hash.compute(Bytes.fromUtf8(extractToken(headers.get(HttpHeaderNames.AUTHORIZATION, "")))));
     }
 
     private static String extractToken(String authorization) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.transport.ConnectionSlots;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -66,6 +67,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private final Channel channel;
+    private final ConnectionSlots slots;
+    private final Callers callers;
     private final Router router;
     private final MemoryBudget.Account account;
     private final GatewayMetrics metrics;
@@ -76,17 +79,24 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private int pendingCount;
     private long lastRequestNanos;
 
+    /** Until a request has a known token, the first response ends the connection, so it never holds more than one header. */
+    private boolean isAuthenticated;
+
     /** Whether the connection closes after the pending responses. A later request could not be answered, so it is ignored. */
     private boolean isClosing;
 
     ConnectionHandler(
             Channel channel,
+            ConnectionSlots slots,
+            Callers callers,
             Router router,
             MemoryBudget budget,
             GatewayMetrics metrics,
             InputProblemLog problems,
             BooleanSupplier isDraining) {
         this.channel = channel;
+        this.slots = slots;
+        this.callers = callers;
         this.router = router;
         this.metrics = metrics;
         this.problems = problems;
@@ -97,6 +107,13 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
         if (message instanceof HttpRequest request && !isClosing) {
+            if (!isAuthenticated && callers.hasKnownToken(request.headers())) {
+                isAuthenticated = slots.markAuthenticated(channel);
+                if (!isAuthenticated) {
+                    isClosing = true;
+                    return;
+                }
+            }
             incoming = new Incoming(request, account.createReservation());
         }
         Incoming current = incoming;
@@ -127,7 +144,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                         && current.error != null
                         && HttpUtil.is100ContinueExpected(current.request));
         if (endsEarly || message instanceof LastHttpContent) {
-            dispatch(current, !endsEarly && HttpUtil.isKeepAlive(current.request) && !isDraining.getAsBoolean());
+            dispatch(current, !endsEarly && isAuthenticated && HttpUtil.isKeepAlive(current.request) && !isDraining.getAsBoolean());
         } else {
             account.upload.startWait();
         }
@@ -218,6 +235,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         incoming = null;
         isClosing = !keepsAlive;
         account.upload.finishTransfer();
+        if (request.match == null || request.caller.isEmpty()) {
+            // The budget does not count this request, and its response does not depend on the headers.
+            request.request.headers().clear();
+        }
         CompletableFuture<Void> previous = lastResponse;
         CompletableFuture<Void> sent = new CompletableFuture<>();
         lastResponse = sent;

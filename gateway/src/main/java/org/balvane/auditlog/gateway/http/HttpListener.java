@@ -1,5 +1,9 @@
 package org.balvane.auditlog.gateway.http;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import org.balvane.auditlog.transport.ConnectionSlots;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -15,7 +19,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
@@ -29,16 +32,24 @@ public final class HttpListener {
     /** Under load, the requests of this time share a wake-up. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
+    /** An unfinished line keeps the whole buffer that it arrived in, outside the {@link MemoryBudget}. */
+    private static final int MAX_READ_BYTES = 16 * 1024;
+
+    private static final int MAX_READS_PER_POLL = 64;
+
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
     private final MemoryBudget budget = new MemoryBudget();
-    private final AtomicInteger connectionCount = new AtomicInteger();
     private final Channel server;
     private volatile boolean isDraining;
 
-    public HttpListener(GatewaySettings.Http settings, @Nullable ServerTls tls, Router router, GatewayMetrics metrics)
+    public HttpListener(GatewaySettings.Http settings, @Nullable ServerTls tls, Callers callers, Router router, GatewayMetrics metrics)
             throws IOException, InterruptedException {
         InputProblemLog problems = new InputProblemLog(metrics);
+        ConnectionSlots slots = new ConnectionSlots(settings.maxConnections());
+        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setHeadersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory(), callers::hasKnownToken))
+                .setTrailersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory(), _ -> false));
         // Netty's epoll transport unregisters a half-closed socket, and then fails the first write that has to wait.
         ChannelFuture bound = new ServerBootstrap()
                 .group(new MultiThreadIoEventLoopGroup(
@@ -49,25 +60,27 @@ public final class HttpListener {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(
+                        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM, AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL, MAX_READ_BYTES)
+                        .maxMessagesPerRead(MAX_READS_PER_POLL))
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-                        if (connectionCount.incrementAndGet() > settings.maxConnections()) {
-                            var _ = channel.close();
+                        if (!slots.tryAdd(channel)) {
                             return;
                         }
                         ChannelPipeline pipeline = channel.pipeline();
                         ConnectionHandler connection =
-                                new ConnectionHandler(channel, router, budget, metrics, problems, () -> isDraining);
+                                new ConnectionHandler(channel, slots, callers, router, budget, metrics, problems, () -> isDraining);
                         if (tls != null) {
                             pipeline.addLast(
                                     new TlsCloseDelay(connection),
                                     tls.getContext().newHandler(channel.alloc()));
                         }
+                        // Only decoded messages restart the idle timeout, so it is also the deadline of a header.
                         pipeline.addLast(
+                                new HttpServerCodec(decoderConfig),
                                 new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS + settings.timeoutSeconds()),
-                                new HttpServerCodec(),
                                 connection);
                     }
                 })
@@ -79,7 +92,7 @@ public final class HttpListener {
                     bound.cause());
         }
         server = bound.channel();
-        metrics.addGauge("connections", "Open HTTP connections", connectionCount::get);
+        metrics.addGauge("connections", "Open HTTP connections", slots::getCount);
         metrics.addGauge("request_bytes", "Memory reserved for requests in progress", budget::getUsedBytes);
     }
 

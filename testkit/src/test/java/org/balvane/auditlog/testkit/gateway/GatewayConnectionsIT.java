@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Callers that use HTTP in less common ways, or stall. */
 class GatewayConnectionsIT {
+    private static final int MAX_CONNECTION_COUNT = 100;
     private static final int LARGE_ENTRY_COUNT = 60;
     private static final String LARGE_BATCH = ("x".repeat(250_000) + "\n").repeat(LARGE_ENTRY_COUNT);
 
@@ -40,7 +41,7 @@ class GatewayConnectionsIT {
     @BeforeAll
     static void startGateway() throws Exception {
         cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
-        gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60").start();
+        gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60", "http.max_connections = " + MAX_CONNECTION_COUNT).start();
         assertThat(postLargeBatch()).isEqualTo(200);
     }
 
@@ -188,6 +189,41 @@ class GatewayConnectionsIT {
 
         assertThat(gateway.get("reader", LARGE_READ).statusCode()).isEqualTo(200);
         assertThat(postLargeBatch()).isEqualTo(200);
+    }
+
+    @Test
+    void evictsOnlyAnonymousConnectionsForNewOnes() throws Exception {
+        Socket authenticated = send(formatAppend("evict", "Content-Length: 1", "1"));
+        assertThat(authenticated.getInputStream().read()).isEqualTo('H');
+        for (int i = 0; i < 2 * MAX_CONNECTION_COUNT; i++) {
+            send("");
+        }
+
+        String request = formatAppend("evict", "Connection: close\r\nContent-Length: 1", "2");
+        assertThat(readAll(send(request))).startsWith("HTTP/1.1 201");
+        assertThat(readAll(send("GET /health HTTP/1.0\r\n\r\n"))).endsWith("ok\n");
+        authenticated.getOutputStream().write(request.getBytes(UTF_8));
+        assertThat(readAll(authenticated)).containsSubsequence("201 Created", "201 Created");
+    }
+
+    @Test
+    void answersOneRequestOfAnAnonymousConnection() throws Exception {
+        Socket socket = send("GET /health HTTP/1.1\r\n\r\n".repeat(2));
+        socket.shutdownOutput();
+
+        assertThat(readAll(socket)).containsOnlyOnce("200 OK").contains("connection: close");
+    }
+
+    @Test
+    void limitsTheFieldCountOfHeadersAndTrailers() throws Exception {
+        String fields = "a:\r\n".repeat(200);
+        for (String request : List.of(
+                "GET /health HTTP/1.0\r\n" + fields + "\r\n",
+                "GET /health HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" + fields + "\r\n")) {
+            assertThat(readAll(send(request))).contains("400 Bad Request", "over 100 fields");
+        }
+        assertThat(readAll(send(formatAppend("fields", fields + "Connection: close\r\nContent-Length: 1", "x"))))
+                .startsWith("HTTP/1.1 201");
     }
 
     private static int postLargeBatch() throws Exception {
