@@ -17,7 +17,8 @@ class ConnectionSlotsTest {
     @Test
     void aFloodingHostEvictsOnlyItsOwnConnections() {
         Channel other = addChannel("192.0.2.1");
-        List<Channel> flood = Stream.generate(() -> addChannel("192.0.2.2")).limit(10).toList();
+        List<Channel> flood =
+                Stream.generate(() -> addChannel("192.0.2.2")).limit(10).toList();
 
         assertThat(other.isOpen()).isTrue();
         assertThat(flood.stream().filter(Channel::isOpen)).containsExactlyElementsOf(flood.subList(7, 10));
@@ -26,7 +27,8 @@ class ConnectionSlotsTest {
 
     @Test
     void refusesAConnectionWhileAllSlotsAreAuthenticated() {
-        List<Channel> channels = Stream.generate(() -> addChannel("192.0.2.1")).limit(4).toList();
+        List<Channel> channels =
+                Stream.generate(() -> addChannel("192.0.2.1")).limit(4).toList();
         channels.forEach(slots::markAuthenticated);
 
         assertThat(addChannel("192.0.2.2").isOpen()).isFalse();

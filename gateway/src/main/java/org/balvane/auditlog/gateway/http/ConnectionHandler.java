@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.transport.ConnectionSlots;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.GatewayMetrics;
+import org.balvane.auditlog.transport.ConnectionSlots;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,7 +144,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                         && current.error != null
                         && HttpUtil.is100ContinueExpected(current.request));
         if (endsEarly || message instanceof LastHttpContent) {
-            dispatch(current, !endsEarly && isAuthenticated && HttpUtil.isKeepAlive(current.request) && !isDraining.getAsBoolean());
+            dispatch(
+                    current,
+                    !endsEarly
+                            && isAuthenticated
+                            && HttpUtil.isKeepAlive(current.request)
+                            && !isDraining.getAsBoolean());
         } else {
             account.upload.startWait();
         }

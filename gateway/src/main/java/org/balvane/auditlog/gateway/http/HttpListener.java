@@ -1,10 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import org.balvane.auditlog.transport.ConnectionSlots;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -13,6 +10,8 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
 import org.balvane.auditlog.transport.CoalescingIoHandler;
+import org.balvane.auditlog.transport.ConnectionSlots;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP/1.1 server. */
@@ -43,12 +43,18 @@ public final class HttpListener {
     private final Channel server;
     private volatile boolean isDraining;
 
-    public HttpListener(GatewaySettings.Http settings, @Nullable ServerTls tls, Callers callers, Router router, GatewayMetrics metrics)
+    public HttpListener(
+            GatewaySettings.Http settings,
+            @Nullable ServerTls tls,
+            Callers callers,
+            Router router,
+            GatewayMetrics metrics)
             throws IOException, InterruptedException {
         InputProblemLog problems = new InputProblemLog(metrics);
         ConnectionSlots slots = new ConnectionSlots(settings.maxConnections());
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
-                .setHeadersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory(), callers::hasKnownToken))
+                .setHeadersFactory(
+                        new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory(), callers::hasKnownToken))
                 .setTrailersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory(), _ -> false));
         // Netty's epoll transport unregisters a half-closed socket, and then fails the first write that has to wait.
         ChannelFuture bound = new ServerBootstrap()
@@ -60,9 +66,13 @@ public final class HttpListener {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(
-                        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM, AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL, MAX_READ_BYTES)
-                        .maxMessagesPerRead(MAX_READS_PER_POLL))
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(
+                                        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
+                                        AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
+                                        MAX_READ_BYTES)
+                                .maxMessagesPerRead(MAX_READS_PER_POLL))
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -70,8 +80,8 @@ public final class HttpListener {
                             return;
                         }
                         ChannelPipeline pipeline = channel.pipeline();
-                        ConnectionHandler connection =
-                                new ConnectionHandler(channel, slots, callers, router, budget, metrics, problems, () -> isDraining);
+                        ConnectionHandler connection = new ConnectionHandler(
+                                channel, slots, callers, router, budget, metrics, problems, () -> isDraining);
                         if (tls != null) {
                             pipeline.addLast(
                                     new TlsCloseDelay(connection),

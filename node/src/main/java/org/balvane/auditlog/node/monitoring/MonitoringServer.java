@@ -14,7 +14,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -23,25 +22,26 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
-import java.net.URI;
-import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.balvane.auditlog.transport.ConnectionSlots;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.transport.ConnectionSlots;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves {@code /metrics}, {@code /health} and {@code /ready} over HTTP, on threads apart from the replica's. */
 public final class MonitoringServer implements AutoCloseable {
@@ -102,7 +102,9 @@ public final class MonitoringServer implements AutoCloseable {
         if (!bound.isSuccess()) {
             close();
             throw new IOException(
-                    "cannot listen on " + address + " (http_host, http_port): " + bound.cause().getMessage(), bound.cause());
+                    "cannot listen on " + address + " (http_host, http_port): "
+                            + bound.cause().getMessage(),
+                    bound.cause());
         }
     }
 
@@ -149,7 +151,10 @@ public final class MonitoringServer implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            LOG.debug("Closing the monitoring connection from {}", context.channel().remoteAddress(), cause);
+            LOG.debug(
+                    "Closing the monitoring connection from {}",
+                    context.channel().remoteAddress(),
+                    cause);
             var _ = context.close();
         }
     }

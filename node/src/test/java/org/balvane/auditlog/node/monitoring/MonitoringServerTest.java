@@ -39,7 +39,9 @@ class MonitoringServerTest {
                 sendRequest(address, "GET /health HTTP/1.1\r\nX-Padding: ");
             }
 
-            assertThat(fetchResponse(address, "GET /health?a=b")).startsWith("HTTP/1.1 200").contains("starting");
+            assertThat(fetchResponse(address, "GET /health?a=b"))
+                    .startsWith("HTTP/1.1 200")
+                    .contains("starting");
             assertThat(fetchResponse(address, "GET /ready")).startsWith("HTTP/1.1 503");
             assertThat(fetchResponse(address, "GET /metrics")).startsWith("HTTP/1.1 200");
             assertThat(fetchResponse(address, "DELETE /health")).startsWith("HTTP/1.1 405");

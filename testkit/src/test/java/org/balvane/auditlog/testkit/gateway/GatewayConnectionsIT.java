@@ -41,7 +41,9 @@ class GatewayConnectionsIT {
     @BeforeAll
     static void startGateway() throws Exception {
         cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
-        gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60", "http.max_connections = " + MAX_CONNECTION_COUNT).start();
+        gateway = new GatewayProcess(
+                        cluster, 0, "http.timeout_seconds = 60", "http.max_connections = " + MAX_CONNECTION_COUNT)
+                .start();
         assertThat(postLargeBatch()).isEqualTo(200);
     }
 
@@ -219,7 +221,8 @@ class GatewayConnectionsIT {
         String fields = "a:\r\n".repeat(200);
         for (String request : List.of(
                 "GET /health HTTP/1.0\r\n" + fields + "\r\n",
-                "GET /health HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" + fields + "\r\n")) {
+                "GET /health HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" + fields
+                        + "\r\n")) {
             assertThat(readAll(send(request))).contains("400 Bad Request", "over 100 fields");
         }
         assertThat(readAll(send(formatAppend("fields", fields + "Connection: close\r\nContent-Length: 1", "x"))))
