@@ -91,7 +91,12 @@ public final class MonitoringServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         if (slots.tryAdd(channel)) {
                             Future<?> deadline = channel.eventLoop()
-                                    .schedule(() -> { var _ = channel.close(); }, CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                                    .schedule(
+                                            () -> {
+                                                var _ = channel.close();
+                                            },
+                                            CONNECTION_TIMEOUT_SECONDS,
+                                            TimeUnit.SECONDS);
                             var _ = channel.closeFuture().addListener(_ -> deadline.cancel(false));
                             channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
                         }
