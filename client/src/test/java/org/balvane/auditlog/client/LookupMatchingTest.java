@@ -273,6 +273,23 @@ final class LookupMatchingTest extends ClientTestBase {
     }
 
     @Test
+    void namesAGapOfThePeriodThatWasSavedAfterTheSavePeriod() throws Exception {
+        String event = createEvent("a", PATIENT);
+        addRecords(PATIENT, event);
+        closeWindows(100_000);
+        shard.addEntries(
+                OTHER_PRODUCER,
+                List.of(
+                        new GapNotice(1, "gap", "ehr", GapNotice.Cause.NOT_WATCHING, 50_000, 100_000).toEntry(),
+                        new GapNotice(1, "gap", "lab", GapNotice.Cause.NOT_WATCHING, 70_000, 100_000).toEntry()));
+        addRecords(PATIENT, createEvent("b", PATIENT));
+        LookupQuery query = createQuery(PATIENT).withEventPeriod(FIRST_MINUTE).withSavePeriod(FIRST_MINUTE);
+
+        assertIncomplete(query, Kind.GAP, event);
+        assertComplete(query.withExcludedSources("ehr"), event);
+    }
+
+    @Test
     void aGapOfAnUnknownCauseIsAnOmission() throws Exception {
         addRecords("auditlog:gap", "{\"version\":2}");
 

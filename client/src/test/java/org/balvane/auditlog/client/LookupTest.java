@@ -270,6 +270,33 @@ final class LookupTest extends ClientTestBase {
         }
     }
 
+    @Test
+    void theOwnMemberIncludesWhatItsIdentitiesOpenUnderAnEarlierName(@TempDir Path own, @TempDir Path foreign)
+            throws Exception {
+        Author earlier = Author.fromEpoch(shard.chain, 0, 1);
+        Entry event = new Entry(
+                Bytes.fromUtf8("Patient/17"),
+                Bytes.fromUtf8("{\"resourceType\":\"AuditEvent\",\"patient\":{\"reference\":\"Patient/17\"}}"));
+        for (Path directory : List.of(own, foreign)) {
+            Sealer sealer = createKeys(new SealingDirectory(directory, earlier)).createSealer(1);
+            shard.addEntries(OTHER_PRODUCER, List.of(sealer.seal(event)));
+        }
+        shard.addEntries(OTHER_PRODUCER, List.of(new Entry(Bytes.fromUtf8("Patient/18"), Bytes.fromUtf8("read"))));
+        SealingDirectory keys = new SealingDirectory(own, replaceMember("reinstated"));
+        shard.addEntries(OTHER_PRODUCER, List.of(keys.createSealer(1).seal(event)));
+
+        List<LookupVerdict> verdicts = new ArrayList<>();
+        for (String key : List.of("Patient/17", "Patient/18")) {
+            LookupQuery query = LookupQuery.forKeys(Bytes.fromUtf8(key))
+                    .withOwnMember(shard.chain, 1)
+                    .withExcludedSources("*");
+            verdicts.add(client.findMatches(query, new KeyRing(List.of(keys)), this::collectIndex));
+        }
+
+        assertThat(found).containsExactly(6L, 9L);
+        assertThat(verdicts).map(LookupVerdict::isComplete).containsExactly(true, false);
+    }
+
     /** Returns the new occupant of member number 1. */
     private Author replaceMember(String name) throws Exception {
         List<Member> members = new ArrayList<>(shard.chain.getNewest().members());

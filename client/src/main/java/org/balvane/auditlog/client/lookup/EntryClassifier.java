@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -84,6 +85,29 @@ final class EntryClassifier {
 
     Classification classifyEntry(Bytes storedKey, Bytes data, Author author, String memberName) {
         EntryView view = opener.open(storedKey, data, author);
+        if (!matcher.getQuery().isEarlierName(memberName)) {
+            return classifyView(view, storedKey, data, memberName);
+        }
+        return view.isReadable()
+                ? classifyUnderEarlierName(ownName -> classifyView(view, storedKey, data, ownName))
+                : new Classification(view, List.of());
+    }
+
+    /** Only a seal that the reader opens shows that an entry under an earlier name is its own organization's. */
+    private Classification classifyUnderEarlierName(Function<String, Classification> classifier) {
+        Classification own = classifier.apply(matcher.getQuery().members().getFirst());
+        return own.view().seal() != EntryView.Seal.NONE
+                ? own
+                : new Classification(
+                        own.view(),
+                        own.findings().stream()
+                                .map(finding -> finding instanceof Candidate candidate
+                                        ? new Caveat(Kind.AMBIGUOUS, null, "unsealed, under an earlier name", candidate.time(), null)
+                                        : finding)
+                                .toList());
+    }
+
+    private Classification classifyView(EntryView view, Bytes storedKey, Bytes data, String memberName) {
         List<Finding> findings = new ArrayList<>();
         switch (view.seal()) {
             case CLOSED, INVALID -> {
@@ -116,6 +140,9 @@ final class EntryClassifier {
 
     /** Classifies the joined parts of a record. Its matches are numbered as events, since none is the content of one entry. */
     Classification classifyJoined(EntryView firstPart, Bytes record, String memberName) {
+        if (matcher.getQuery().isEarlierName(memberName)) {
+            return classifyUnderEarlierName(ownName -> classifyJoined(firstPart, record, ownName));
+        }
         return new Classification(
                 firstPart,
                 matcher.classifyRecord(firstPart.key(), record, memberName).stream()

@@ -183,7 +183,7 @@ public final class IndexPlanner {
             boolean isNamed =
                     isUnkeyed && row.group().keyPrefix() != EntryGroup.ANY_KEY && namedCount++ < MAX_NAMED_SOURCE_COUNT;
             String memberName = findNameInScope(row, reader);
-            if (memberName != null) {
+            if (memberName != null && (isUnkeyed || !query.isEarlierName(memberName))) {
                 omissions.addCaveats(
                         memberName,
                         search.getShard(),
@@ -199,6 +199,11 @@ public final class IndexPlanner {
 
     private Action selectAction(Row row) {
         EntryGroup group = row.group();
+        if (search.isGapSearch()) {
+            return !group.kind().isSealed() && group.kind().entryClass() == EntryClass.UNDECLARED
+                    ? Action.READ
+                    : Action.SKIP;
+        }
         if (group.kind().isSealed()) {
             if (group.recipientIds().length() > 0 && !opener.isRecipient(group.recipientIds())) {
                 return Action.REPORT_UNOPENED;
@@ -246,7 +251,7 @@ public final class IndexPlanner {
         }
         return candidates.stream()
                 .filter(name -> query.includesMember(member, name))
-                .findFirst()
+                .min(Comparator.comparing(query::isEarlierName))
                 .orElse(null);
     }
 

@@ -58,6 +58,10 @@ final class KeyMatcher {
         criteria = new CriteriaMatcher(query);
     }
 
+    LookupQuery getQuery() {
+        return query;
+    }
+
     /** Returns the keys under which a writer that knows the subject stores its records. */
     List<Bytes> listRoutingKeys() {
         return Stream.concat(keys.stream(), subjects.stream().map(subject -> Bytes.fromUtf8(subject.key())))

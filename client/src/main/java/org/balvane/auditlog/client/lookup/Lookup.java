@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client.lookup;
 
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.json.GapNotice;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class Lookup {
                         .filter(search -> !search.listMissingEvents().isEmpty())
                         .toList(),
                 omissions);
+        searchLaterGaps(log, query, searches);
         // Only now is every epoch known, and with it every name.
         new MemberNames(log.getConfigurations()).checkKnown(query.members());
         collector.flushDeferred();
@@ -60,6 +63,22 @@ public final class Lookup {
                 searches.stream().map(ShardSearch::getRange).toList(),
                 omissions.listOmissions(),
                 classifier.getDeclaredSources());
+    }
+
+    /** The matches are known by now, so a failure to read the later entries only makes the verdict incomplete. */
+    private static void searchLaterGaps(SearchableLog log, LookupQuery query, List<ShardSearch> searches)
+            throws InterruptedException {
+        LookupQuery gapQuery = query.createLaterGapQuery();
+        if (gapQuery == null) {
+            return;
+        }
+        ShardSearch search =
+                searches.get(Entry.computeShard(GapNotice.KEY, searches.size())).createGapSearch(gapQuery);
+        try {
+            log.searchShard(search);
+        } catch (IOException | VerificationException e) {
+            search.addUnsearched("the gap entries after the range cannot be read: " + e.getMessage());
+        }
     }
 
     /** The first failure cancels the other shards. */

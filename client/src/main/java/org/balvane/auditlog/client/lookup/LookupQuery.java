@@ -1,5 +1,8 @@
 package org.balvane.auditlog.client.lookup;
 
+import org.balvane.auditlog.format.json.GapNotice;
+import org.balvane.auditlog.format.ConfigurationChain;
+import java.time.Instant;
 import java.util.List;
 import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.PatientId;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param scansAll whether to read every entry even where a verified index exists, which also finds the key in the text of other records
  * @param criteria further conditions, which only audit events can meet
  * @param matchesRecordedTime whether {@code eventPeriod} also selects the events that were recorded in it, as FHIR's {@code date} does
+ * @param renamedMember set by {@link #withOwnMember} to the number of the only one of {@code members}, if that number has had other names
  */
 public record LookupQuery(
         List<Bytes> keys,
@@ -31,7 +35,8 @@ public record LookupQuery(
         boolean trustsIndex,
         boolean scansAll,
         List<EventCriterion> criteria,
-        boolean matchesRecordedTime) {
+        boolean matchesRecordedTime,
+ @Nullable Integer renamedMember) {
     /** In {@link #excludedSources}, stands for every source. */
     public static final String ALL_SOURCES = "*";
 
@@ -55,7 +60,7 @@ public record LookupQuery(
             boolean trustsIndex,
             boolean scansAll,
             List<EventCriterion> criteria) {
-        this(keys, eventPeriod, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, false);
+        this(keys, eventPeriod, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, false, null);
     }
 
     public LookupQuery(
@@ -80,13 +85,13 @@ public record LookupQuery(
 
     public LookupQuery withEventPeriod(Period period) {
         return new LookupQuery(
-                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, false);
+                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, false, renamedMember);
     }
 
     /** Selects the events that happened, or were recorded, in {@code period}. */
     public LookupQuery withEventOrRecordedPeriod(Period period) {
         return new LookupQuery(
-                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, true);
+                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, true, renamedMember);
     }
 
     public LookupQuery withSavePeriod(Period period) {
@@ -99,7 +104,7 @@ public record LookupQuery(
                 trustsIndex,
                 scansAll,
                 criteria,
-                matchesRecordedTime);
+                matchesRecordedTime, renamedMember);
     }
 
     public LookupQuery withMembers(String... namesOrNumbers) {
@@ -112,7 +117,25 @@ public record LookupQuery(
                 trustsIndex,
                 scansAll,
                 criteria,
-                matchesRecordedTime);
+                matchesRecordedTime, null);
+    }
+
+    /**
+     * Limits the scope to the reader's own organization, which has the number {@code member} in {@code chain}. An earlier name of that
+     * number may be its own or a predecessor's, so an entry under such a name belongs to it if the reader's identities open it.
+     */
+    public LookupQuery withOwnMember(ConfigurationChain chain, int member) {
+        return new LookupQuery(
+                keys,
+                eventPeriod,
+                savePeriod,
+                List.of(chain.getNewest().members().get(member).name()),
+                excludedSources,
+                trustsIndex,
+                scansAll,
+                criteria,
+                matchesRecordedTime,
+                new MemberNames(chain).listNames(member).size() > 1 ? member : null);
     }
 
     public LookupQuery withExcludedSources(String... sources) {
@@ -125,17 +148,17 @@ public record LookupQuery(
                 trustsIndex,
                 scansAll,
                 criteria,
-                matchesRecordedTime);
+                matchesRecordedTime, renamedMember);
     }
 
     public LookupQuery withTrustedIndex() {
         return new LookupQuery(
-                keys, eventPeriod, savePeriod, members, excludedSources, true, false, criteria, matchesRecordedTime);
+                keys, eventPeriod, savePeriod, members, excludedSources, true, false, criteria, matchesRecordedTime, renamedMember);
     }
 
     public LookupQuery withScan() {
         return new LookupQuery(
-                keys, eventPeriod, savePeriod, members, excludedSources, false, true, criteria, matchesRecordedTime);
+                keys, eventPeriod, savePeriod, members, excludedSources, false, true, criteria, matchesRecordedTime, renamedMember);
     }
 
     /** Returns the first criterion on agents of a query without keys, or null. */
@@ -171,7 +194,40 @@ public record LookupQuery(
 
     /** A number includes every organization that has had it; a name includes only one. */
     boolean includesMember(int number, String name) {
-        return members.isEmpty() || members.contains(name) || members.contains(Integer.toString(number));
+        return members.isEmpty() || members.contains(name) || members.contains(Integer.toString(number)) || (renamedMember != null && renamedMember == number);
+    }
+
+    /** Returns whether {@code name}, which is in the scope, is so only as an earlier name of {@link #renamedMember}. */
+    boolean isEarlierName(String name) {
+        return renamedMember != null && !members.contains(name);
+    }
+
+    /**
+     * Returns the query for the gap entries that were saved after the save period and concern a time in both periods, or null if there
+     * can be none in the scope. A gateway appends a gap entry only when the outage is over.
+     */
+    @Nullable
+    LookupQuery createLaterGapQuery() {
+        Instant savedUntil = savePeriod.until();
+        if (savedUntil == null
+                || trustsIndex
+                || eventPeriod.equals(Period.ALL)
+                || excludedSources.contains(ALL_SOURCES)
+                || (eventPeriod.since() != null && !eventPeriod.since().isBefore(savedUntil))) {
+            return null;
+        }
+        Instant until = eventPeriod.until();
+        return new LookupQuery(
+                List.of(GapNotice.KEY),
+                new Period(eventPeriod.since(), until != null && until.isBefore(savedUntil) ? until : savedUntil),
+                new Period(savedUntil, null),
+                members,
+                excludedSources,
+                false,
+                scansAll,
+                List.of(),
+                false,
+                renamedMember);
     }
 
     private static boolean isPatientKey(Bytes key) {

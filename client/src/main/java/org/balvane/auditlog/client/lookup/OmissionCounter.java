@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import java.util.LinkedHashSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,7 +96,7 @@ final class OmissionCounter {
                     boolean isNamed = groupCounts.merge(unnamed, 1, Integer::sum) <= MAX_NAMED_GROUP_COUNT;
                     reported.merge(isNamed ? total.getKey() : unnamed, total.getValue(), Total::add);
                 });
-        List<Omission> omissions = new ArrayList<>(fixedOmissions);
+        List<Omission> omissions = new ArrayList<>(new LinkedHashSet<>(fixedOmissions));
         reported.forEach((group, total) -> omissions.add(new Omission(
                 group.kind(),
                 group.member(),

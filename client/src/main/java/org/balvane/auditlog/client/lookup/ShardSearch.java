@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import org.balvane.auditlog.format.json.GapNotice;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class ShardSearch {
     private long indexedCount;
     private @Nullable IndexPlanner planner;
 
+    /** Whether only the gap entries of the range count. */
+    private boolean isGapSearch;
+
     ShardSearch(
             int shard,
             int shardCount,
@@ -76,6 +80,18 @@ public final class ShardSearch {
         this.omissions = omissions;
         isKeyShard = !query.keys().isEmpty()
                 && shard == Entry.computeShard(query.keys().getFirst(), shardCount);
+    }
+
+    /** Returns the search of this shard for the result of {@link LookupQuery#createLaterGapQuery}. */
+    ShardSearch createGapSearch(LookupQuery gapQuery) {
+        ShardSearch search = new ShardSearch(
+                shard, shardCount, gapQuery, classifier, collector, omissions, references, configurations);
+        search.isGapSearch = true;
+        return search;
+    }
+
+    boolean isGapSearch() {
+        return isGapSearch;
     }
 
     public int getShard() {
@@ -117,7 +133,7 @@ public final class ShardSearch {
     /** The log cannot show what a recovery has lost, so each one after {@code startEpoch} and before the range's end is an omission. */
     private void reportRecoveries(int startEpoch, StartFinder finder)
             throws IOException, VerificationException, InterruptedException {
-        if (omissions.isExcluded(Caveat.create(Kind.LOST, RECOVERY_SOURCE, null))) {
+        if (isGapSearch || omissions.isExcluded(Caveat.create(Kind.LOST, RECOVERY_SOURCE, null))) {
             return;
         }
         ConfigurationChain chain = configurations.get();
@@ -194,6 +210,14 @@ public final class ShardSearch {
      */
     public boolean inspectEntry(EntryMetadata entry, Author author, Bytes storedKey, Bytes data) {
         if (!isInScope(entry)) {
+            return false;
+        }
+        if (isGapSearch) {
+            if (storedKey.equals(GapNotice.KEY)
+                    && entry.timeMillis() >= query.savePeriod().getSinceMillis()
+                    && !classifier.getStoredKeys().contains(storedKey)) {
+                noteFindings(entry, classifier.classifyEntry(storedKey, data, author, entry.memberName()));
+            }
             return false;
         }
         if (classifier.getStoredKeys().contains(storedKey)) {

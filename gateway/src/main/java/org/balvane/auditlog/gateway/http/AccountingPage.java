@@ -227,7 +227,7 @@ public final class AccountingPage {
                     "a bare value may be a patient's id or record number; write Patient/ID or SYSTEM|NUMBER, or |NUMBER if the system is unknown");
         }
         Period period = new Period(parseDay(call, "first_day", zone, 0), parseDay(call, "last_day", zone, 1));
-        return FhirSearchRequest.parseQuery(parameters, searches.getOwnMemberName())
+        return FhirSearchRequest.parseQuery(parameters)
                 .withEventPeriod(period)
                 .withSavePeriod(new Period(parseDay(call, "saved_since", zone, 0), null));
     }

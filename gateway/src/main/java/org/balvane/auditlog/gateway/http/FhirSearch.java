@@ -60,7 +60,7 @@ public final class FhirSearch {
         }
         SearchResult result = page == null
                 ? searches.runSearch(
-                        call, FhirSearchRequest.parseQuery(call.uri().parameters(), searches.getOwnMemberName()))
+                        call, FhirSearchRequest.parseQuery(call.uri().parameters()))
                 : searches.readResult(call, position.group(1), "search_page");
         List<Event> events = isDescending ? result.events().reversed() : result.events();
         int firstIndex = page == null ? 0 : Math.min(events.size(), Integer.parseInt(position.group(2)));

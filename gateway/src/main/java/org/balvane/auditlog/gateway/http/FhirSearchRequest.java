@@ -44,8 +44,7 @@ final class FhirSearchRequest {
         return names;
     }
 
-    /** The scope is {@code ownMember} unless the request names members, because the others' entries are sealed. */
-    static LookupQuery parseQuery(Map<String, List<String>> parameters, String ownMember) {
+    static LookupQuery parseQuery(Map<String, List<String>> parameters) {
         List<String> references = parameters.getOrDefault("patient", List.of());
         List<String> identifiers = listValues(parameters, "patient.identifier");
         if (references.size() + identifiers.size() > 1) {
@@ -69,7 +68,7 @@ final class FhirSearchRequest {
                 .withEventOrRecordedPeriod(FhirDates.parsePeriod("date", listValues(parameters, "date")))
                 .withSavePeriod(FhirDates.parsePeriod("_lastUpdated", listValues(parameters, "_lastUpdated")))
                 .withMembers(
-                        parameters.getOrDefault("member", List.of(ownMember)).toArray(String[]::new))
+                        parameters.getOrDefault("member", List.of()).toArray(String[]::new))
                 .withExcludedSources(listValues(parameters, "exclude_source").toArray(String[]::new));
     }
 

@@ -60,7 +60,7 @@ public final class Searches {
         this.accessLog = accessLog;
     }
 
-    String getOwnMemberName() {
+    private String getOwnMemberName() {
         return client.getConfigurations()
                 .getNewest()
                 .members()
@@ -68,6 +68,7 @@ public final class Searches {
                 .name();
     }
 
+    /** A {@code query} without members means the gateway's own organization, because the others' entries are sealed. */
     SearchResult runSearch(Call call, LookupQuery query) throws InterruptedException {
         if (!permits.tryAcquire(ADMISSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
             throw new HttpError(
@@ -108,9 +109,12 @@ public final class Searches {
         return result;
     }
 
-    private SearchResult collectResult(String id, String caller, LookupQuery query)
+    private SearchResult collectResult(String id, String caller, LookupQuery request)
             throws IOException, VerificationException, InterruptedException {
         Instant time = Instant.now();
+        LookupQuery query = request.members().isEmpty()
+                ? request.withOwnMember(client.getConfigurations(), client.getConfig().getHomeMember())
+                : request;
         EventSink sink = new EventSink();
         LocalIndex index = agentIndex.findIndex(query, getOwnMemberName());
         LookupVerdict verdict =
