@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client.lookup;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.client.lookup.Finding.Candidate;
 import org.balvane.auditlog.client.lookup.Finding.Caveat;
@@ -102,7 +102,12 @@ final class EntryClassifier {
                         own.view(),
                         own.findings().stream()
                                 .map(finding -> finding instanceof Candidate candidate
-                                        ? new Caveat(Kind.AMBIGUOUS, null, "unsealed, under an earlier name", candidate.time(), null)
+                                        ? new Caveat(
+                                                Kind.AMBIGUOUS,
+                                                null,
+                                                "unsealed, under an earlier name",
+                                                candidate.time(),
+                                                null)
                                         : finding)
                                 .toList());
     }

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.client.lookup;
 
-import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.json.GapNotice;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +11,9 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.GapNotice;
 
 /** The one implementation of a lookup, for clusters and archives. An event can lie under any key, so it searches every shard. */
 public final class Lookup {

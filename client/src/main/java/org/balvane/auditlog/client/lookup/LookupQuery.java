@@ -1,15 +1,15 @@
 package org.balvane.auditlog.client.lookup;
 
-import org.balvane.auditlog.format.json.GapNotice;
-import org.balvane.auditlog.format.ConfigurationChain;
 import java.time.Instant;
 import java.util.List;
 import org.balvane.auditlog.client.event.AuditEvent;
 import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.GapNotice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,7 @@ public record LookupQuery(
         boolean scansAll,
         List<EventCriterion> criteria,
         boolean matchesRecordedTime,
- @Nullable Integer renamedMember) {
+        @Nullable Integer renamedMember) {
     /** In {@link #excludedSources}, stands for every source. */
     public static final String ALL_SOURCES = "*";
 
@@ -85,13 +85,31 @@ public record LookupQuery(
 
     public LookupQuery withEventPeriod(Period period) {
         return new LookupQuery(
-                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, false, renamedMember);
+                keys,
+                period,
+                savePeriod,
+                members,
+                excludedSources,
+                trustsIndex,
+                scansAll,
+                criteria,
+                false,
+                renamedMember);
     }
 
     /** Selects the events that happened, or were recorded, in {@code period}. */
     public LookupQuery withEventOrRecordedPeriod(Period period) {
         return new LookupQuery(
-                keys, period, savePeriod, members, excludedSources, trustsIndex, scansAll, criteria, true, renamedMember);
+                keys,
+                period,
+                savePeriod,
+                members,
+                excludedSources,
+                trustsIndex,
+                scansAll,
+                criteria,
+                true,
+                renamedMember);
     }
 
     public LookupQuery withSavePeriod(Period period) {
@@ -104,7 +122,8 @@ public record LookupQuery(
                 trustsIndex,
                 scansAll,
                 criteria,
-                matchesRecordedTime, renamedMember);
+                matchesRecordedTime,
+                renamedMember);
     }
 
     public LookupQuery withMembers(String... namesOrNumbers) {
@@ -117,7 +136,8 @@ public record LookupQuery(
                 trustsIndex,
                 scansAll,
                 criteria,
-                matchesRecordedTime, null);
+                matchesRecordedTime,
+                null);
     }
 
     /**
@@ -148,17 +168,36 @@ public record LookupQuery(
                 trustsIndex,
                 scansAll,
                 criteria,
-                matchesRecordedTime, renamedMember);
+                matchesRecordedTime,
+                renamedMember);
     }
 
     public LookupQuery withTrustedIndex() {
         return new LookupQuery(
-                keys, eventPeriod, savePeriod, members, excludedSources, true, false, criteria, matchesRecordedTime, renamedMember);
+                keys,
+                eventPeriod,
+                savePeriod,
+                members,
+                excludedSources,
+                true,
+                false,
+                criteria,
+                matchesRecordedTime,
+                renamedMember);
     }
 
     public LookupQuery withScan() {
         return new LookupQuery(
-                keys, eventPeriod, savePeriod, members, excludedSources, false, true, criteria, matchesRecordedTime, renamedMember);
+                keys,
+                eventPeriod,
+                savePeriod,
+                members,
+                excludedSources,
+                false,
+                true,
+                criteria,
+                matchesRecordedTime,
+                renamedMember);
     }
 
     /** Returns the first criterion on agents of a query without keys, or null. */
@@ -194,7 +233,10 @@ public record LookupQuery(
 
     /** A number includes every organization that has had it; a name includes only one. */
     boolean includesMember(int number, String name) {
-        return members.isEmpty() || members.contains(name) || members.contains(Integer.toString(number)) || (renamedMember != null && renamedMember == number);
+        return members.isEmpty()
+                || members.contains(name)
+                || members.contains(Integer.toString(number))
+                || (renamedMember != null && renamedMember == number);
     }
 
     /** Returns whether {@code name}, which is in the scope, is so only as an earlier name of {@link #renamedMember}. */

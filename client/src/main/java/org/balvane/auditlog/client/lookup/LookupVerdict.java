@@ -125,7 +125,7 @@ public record LookupVerdict(
                         ", with ",
                         query.criteria().stream().map(EventCriterion::toString).toList())
                 + formatNames(", only of the members ", query.members())
- + (query.renamedMember() == null ? "" : " and what its identities open under earlier names")
+                + (query.renamedMember() == null ? "" : " and what its identities open under earlier names")
                 + query.eventPeriod()
                         .formatBounds(
                                 query.matchesRecordedTime() ? ", that happened or were recorded" : ", that happened")

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client.lookup;
 
-import org.balvane.auditlog.format.json.GapNotice;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.GapNotice;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Lookup} in one shard. It applies the query's members and periods to the entries that a {@link SearchableLog} passes. */

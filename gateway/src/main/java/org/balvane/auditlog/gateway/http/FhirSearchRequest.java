@@ -67,8 +67,7 @@ final class FhirSearchRequest {
         return LookupQuery.forEvents(keys, criteria)
                 .withEventOrRecordedPeriod(FhirDates.parsePeriod("date", listValues(parameters, "date")))
                 .withSavePeriod(FhirDates.parsePeriod("_lastUpdated", listValues(parameters, "_lastUpdated")))
-                .withMembers(
-                        parameters.getOrDefault("member", List.of()).toArray(String[]::new))
+                .withMembers(parameters.getOrDefault("member", List.of()).toArray(String[]::new))
                 .withExcludedSources(listValues(parameters, "exclude_source").toArray(String[]::new));
     }
 

@@ -113,7 +113,8 @@ public final class Searches {
             throws IOException, VerificationException, InterruptedException {
         Instant time = Instant.now();
         LookupQuery query = request.members().isEmpty()
-                ? request.withOwnMember(client.getConfigurations(), client.getConfig().getHomeMember())
+                ? request.withOwnMember(
+                        client.getConfigurations(), client.getConfig().getHomeMember())
                 : request;
         EventSink sink = new EventSink();
         LocalIndex index = agentIndex.findIndex(query, getOwnMemberName());
