@@ -3,15 +3,21 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"reflect"
+	"regexp"
 	"time"
 )
 
 const maximumAncestorCount = 4096
 
+var configurationsLinePattern = regexp.MustCompile(`\n— auditlog/configurations [^\n]*\n$`)
+
 // verifyDisclosures returns the original data of each disclosure in a JSON Lines file.
-func verifyDisclosures(chain configurationChain, data []byte) (entries [][]byte) {
+func verifyDisclosures(chain configurationChain, path string) (entries [][]byte) {
+	file := openFile(path)
+	defer file.Close()
 	verifier := newReceiptVerifier(chain)
-	verifyLines(data, func(document jsonObject) {
+	verifyLines(file, func(document jsonObject) {
 		verifier.chain = verifier.chain.addSuccessorsFromNote(document.getObject("receipt").getString("checkpoint"))
 		entries = append(entries, verifier.verifyDisclosure(document))
 	})
@@ -23,6 +29,7 @@ func (v receiptVerifier) verifyDisclosure(document jsonObject) []byte {
 	require(document.getUnsigned("version") == 1, "the disclosure has version %v, expected 1", document["version"])
 	receipt, stored := document.getObject("receipt"), document.getBytes("stored_entry")
 	certified := v.verifyReceiptObject(receipt)
+	verifyReceiptCopy(document, receipt)
 	proven := decodeAll(receipt.getBytes("leaf"), (*decoder).readLeaf)
 	require(computeHash(stored) == proven.entryHash, "the SHA-256 of stored_entry is not the one in the receipt's leaf")
 	member := proven.producer.client.member
@@ -34,15 +41,17 @@ func (v receiptVerifier) verifyDisclosure(document jsonObject) []byte {
 		appenders = append(appenders, v.chain.computeAuthor(block.epoch, member))
 	} else {
 		// Without headers the entry's epoch is unknown, so any occupant of the member number may have appended it.
-		for epoch, configuration := range v.chain {
+		for epoch, configuration := range v.chain[:certified.epoch+1] {
 			if configuration.voters.contains(member) {
 				appenders = append(appenders, v.chain.computeAuthor(epoch, member))
 			}
 		}
 	}
-	content := entry{proven.key, stored}
+	content, entryKey := entry{proven.key, stored}, document.getBytes("entry_key")
 	if bytes.HasPrefix(stored, []byte(sealPrefix)) {
-		content = openEntry(stored, document.getBytes("entry_key"), appenders)
+		content = openEntry(stored, entryKey, appenders)
+	} else {
+		require(len(entryKey) == 0, "entry_key is not empty, but the entry is not sealed")
 	}
 	keyHash := computeHash(content.key)
 	keyShard := int(binary.BigEndian.Uint64(keyHash[:]) % uint64(v.chain[0].shardCount))
@@ -58,6 +67,19 @@ func (v receiptVerifier) verifyDisclosure(document jsonObject) []byte {
 		}
 	}
 	return content.data
+}
+
+// verifyReceiptCopy checks the receipt that a document may repeat at its top level, where the note may lack the configurations.
+func verifyReceiptCopy(document, receipt jsonObject) {
+	names := []string{"shard", "index", "leaf", "proof", "checkpoint"}
+	if !hasAnyField(document, names...) {
+		return
+	}
+	shortNote := configurationsLinePattern.ReplaceAllLiteralString(receipt.getString("checkpoint"), "\n")
+	for _, name := range names {
+		isEqual := reflect.DeepEqual(document[name], receipt[name]) || name == "checkpoint" && document[name] == shortNote
+		require(isEqual, "%s differs from that of receipt", name)
+	}
 }
 
 // findBlock verifies consecutive headers that end in a certified one, and returns that of the block which added index.

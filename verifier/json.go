@@ -1,14 +1,19 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"io"
 	"os"
 	"strconv"
+	"unicode/utf8"
 )
 
-const maximumJSONDepth = 64
+const (
+	maximumJSONDepth  = 64
+	maximumLineLength = 32 << 20
+)
 
 var byteOrderMark = []byte("\ufeff")
 
@@ -16,6 +21,7 @@ var byteOrderMark = []byte("\ufeff")
 type jsonObject map[string]any
 
 func parseJSON(data []byte) jsonObject {
+	require(utf8.Valid(data), "the JSON text is not UTF-8")
 	tokens := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, byteOrderMark)))
 	tokens.UseNumber()
 	value := readJSONValue(tokens, 0)
@@ -54,18 +60,45 @@ func readJSONValue(tokens *json.Decoder, depth int) any {
 	}
 }
 
-// verifyLines calls verify with each object of a JSON Lines file or with a file's only object, and names the line of a failure.
-func verifyLines(data []byte, verify func(jsonObject)) {
-	lines := [][]byte{data}
-	if !json.Valid(bytes.TrimPrefix(data, byteOrderMark)) {
-		lines = bytes.Split(data, []byte("\n"))
-	}
-	for lineIndex, line := range lines {
-		if len(bytes.TrimSpace(line)) > 0 {
-			err := catchFailure(func() { verify(parseJSON(line)) })
-			require(err == nil, "line %d: %w", lineIndex+1, err)
+// scanLines is a bufio.SplitFunc for lines that end in LF, CRLF or CR. A token includes its line end.
+func scanLines(data []byte, isAtEnd bool) (int, []byte, error) {
+	length := bytes.IndexAny(data, "\r\n") + 1
+	switch {
+	case length > 0 && bytes.HasPrefix(data[length-1:], []byte("\r\n")):
+		length++
+	case length == 0 || length == len(data) && data[length-1] == '\r':
+		if !isAtEnd || len(data) == 0 {
+			return 0, nil, nil
 		}
+		length = len(data)
 	}
+	return length, data[:length], nil
+}
+
+// verifyLines calls verify with each object of a JSON Lines file or with a file's only object, and names the line of a failure.
+func verifyLines(input io.Reader, verify func(jsonObject)) {
+	lines := bufio.NewScanner(input)
+	lines.Buffer(nil, maximumLineLength)
+	lines.Split(scanLines)
+	isFirst := true
+	for lineNumber := 1; lines.Scan(); lineNumber++ {
+		line := bytes.Trim(bytes.TrimPrefix(lines.Bytes(), byteOrderMark), " \t\r\n")
+		if len(line) == 0 {
+			continue
+		}
+		require(!isFirst || line[0] != '[', "the file is a JSON array; expected one object on each line. Convert it with jq -c '.[]'")
+		if isFirst && line[len(line)-1] != '}' {
+			line = append(append([]byte(nil), line...), '\n')
+			for len(line) <= maximumLineLength && lines.Scan() {
+				line = append(line, lines.Bytes()...)
+			}
+			require(len(line) <= maximumLineLength, "line %d does not end its object", lineNumber)
+		}
+		isFirst = false
+		err := catchFailure(func() { verify(parseJSON(line)) })
+		require(err == nil, "line %d: %w", lineNumber, err)
+	}
+	requireNoError(lines.Err())
 }
 
 func hasAnyField(object jsonObject, names ...string) bool {
@@ -75,6 +108,12 @@ func hasAnyField(object jsonObject, names ...string) bool {
 		}
 	}
 	return false
+}
+
+func openFile(path string) *os.File {
+	file, err := os.Open(path)
+	requireNoError(err)
+	return file
 }
 
 func readFile(path string) []byte {

@@ -19,10 +19,10 @@ var verifiers = map[string]func(genesisPath, path string) string{
 		return fmt.Sprintf("%x", readGenesis(genesisPath).addSuccessorsFromJSON(readVersionedJSON(path)).getNewest().hash)
 	},
 	"receipts": func(genesisPath, path string) string {
-		return fmt.Sprint(verifyReceipts(readChain(genesisPath), readFile(path)))
+		return fmt.Sprint(verifyReceipts(readChain(genesisPath), path))
 	},
 	"content": func(genesisPath, path string) string {
-		return string(bytes.Join(verifyDisclosures(readChain(genesisPath), readFile(path)), []byte("\n")))
+		return string(bytes.Join(verifyDisclosures(readChain(genesisPath), path), []byte("\n")))
 	},
 	"evidence": func(genesisPath, path string) string {
 		file := readVersionedJSON(path)

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
+	"io"
 	"regexp"
 	"strings"
 )
@@ -29,20 +31,28 @@ func newReceiptVerifier(chain configurationChain) receiptVerifier {
 }
 
 // verifyReceipts returns the number of receipts in a JSON Lines or tlog-proof file.
-func verifyReceipts(chain configurationChain, data []byte) (receiptCount int) {
+func verifyReceipts(chain configurationChain, path string) (receiptCount int) {
 	verifier := newReceiptVerifier(chain)
 	verifier.requiresStoredEntry = true
-	if bytes.HasPrefix(data, []byte("c2sp.org/")) {
-		fields := tlogProofPattern.FindStringSubmatch(string(data))
+	file := openFile(path)
+	defer file.Close()
+	input := bufio.NewReader(file)
+	// A read error recurs when the file is read.
+	if prefix, _ := input.Peek(64); bytes.HasPrefix(bytes.TrimPrefix(prefix, byteOrderMark), []byte("c2sp.org/")) {
+		data, err := io.ReadAll(input)
+		requireNoError(err)
+		text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimPrefix(data, byteOrderMark)))
+		fields := tlogProofPattern.FindStringSubmatch(text)
 		require(fields != nil, "the file is not a tlog-proof@v1 with an extra line")
 		verifier.chain = chain.addSuccessorsFromNote(fields[4])
 		verifier.verifyReceipt(decodeBase64(fields[1]), parseDecimal(fields[2]), strings.Fields(fields[3]), fields[4])
 		return 1
 	}
-	verifyLines(data, func(receipt jsonObject) {
+	verifyLines(input, func(receipt jsonObject) {
 		verifier.verifyReceiptObject(receipt)
 		receiptCount++
 	})
+	require(receiptCount > 0, "the file has no receipt")
 	return receiptCount
 }
 

@@ -40,6 +40,24 @@ func verifyVectorSet(t *testing.T, directory string) {
 	}
 }
 
+func TestEditedVectors(t *testing.T) {
+	for _, testCase := range getList[jsonObject](readVersionedJSON("../vectors/edits.json"), "cases") {
+		kind := testCase.getString("kind")
+		t.Run(kind+": "+testCase.getString("name"), func(t *testing.T) {
+			text := string(readFile("../vectors/" + testCase.getString("path")))
+			for _, pair := range getList[[]any](testCase, "replacements") {
+				text = strings.ReplaceAll(text, pair[0].(string), pair[1].(string))
+			}
+			path := filepath.Join(t.TempDir(), "edited")
+			requireNoError(os.WriteFile(path, []byte(text), 0o600))
+			_, err := verifyInput(strings.Replace(kind, "disclosure", "content", 1), "../vectors/"+testCase.getString("genesis"), path)
+			if (err == nil) != testCase["valid"] {
+				t.Errorf("the error is %v, expected valid=%v", err, testCase["valid"])
+			}
+		})
+	}
+}
+
 func TestDisclosuresOfEverySealVersion(t *testing.T) {
 	for path, expected := range map[string]string{
 		"seal-1/valid.jsonl":                      "copied",

@@ -19,7 +19,7 @@ def compute_key_id(key_name: str, member: Member) -> bytes:
     return compute_hash(key_name.encode() + b"\n\x01" + member.signing_key)[:4]
 
 
-def _decode_signatures(decoder: Decoder) -> dict[int, bytes]:
+def decode_signatures(decoder: Decoder) -> dict[int, bytes]:
     return {member: decoder.read_raw(SIGNATURE_LENGTH) for member in sorted(decoder.read_member_set())}
 
 
@@ -84,11 +84,11 @@ class ConfigurationChain:
             count = decoder.read_u32()
             deltas = Decoder(decoder.read_bytes())
             for epoch in range(count):
-                self._add_successor(self._configurations[epoch].decode_successor(deltas), _decode_signatures(deltas))
+                self._add_successor(self._configurations[epoch].decode_successor(deltas), decode_signatures(deltas))
             deltas.check_end()
         else:
             for _ in range(count):
-                self._add_successor(Configuration.decode(decoder), _decode_signatures(decoder))
+                self._add_successor(Configuration.decode(decoder), decode_signatures(decoder))
         decoder.check_end()
 
     def _add_successor(self, successor: Configuration, signatures: Mapping[int, bytes]) -> None:

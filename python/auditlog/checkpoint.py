@@ -4,12 +4,12 @@ import re
 from dataclasses import dataclass
 
 from .chain import ConfigurationChain, compute_key_id
-from .encoding import HASH_LENGTH, MAX_U32, MAX_U64, VerificationError, check_range, decode_base64, require
+from .encoding import HASH_LENGTH, MAX_U32, MAX_U64, VerificationError, check_range, decode_base64, encode_base64, require
 
 _NUMBER = "(0|[1-9][0-9]{0,18})"
 _TEXT = re.compile(rf"(auditlog/[0-9a-f]{{64}}/{_NUMBER})\n{_NUMBER}\n(\S+)\nblock/v1 {_NUMBER} {_NUMBER} (\S+)\n")
 _SIGNATURE_LINE = re.compile(r"\u2014 ([^\s+\x00-\x1f\ud800-\udfff]+) (\S+)")
-_CONFIGURATIONS_NAME = "auditlog/configurations"
+_CONFIGURATIONS_LINE = re.compile(r"^\u2014 auditlog/configurations (.*)\n", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -20,6 +20,13 @@ class Checkpoint:
     epoch: int
     height: int
     header_hash: bytes
+
+    def format_text(self, chain: ConfigurationChain) -> str:
+        """Returns the text that the members sign."""
+        return (
+            f"{chain.format_origin(self.shard)}\n{self.tree_size}\n{encode_base64(self.tree_root)}\n"
+            f"block/v1 {self.epoch} {self.height} {encode_base64(self.header_hash)}\n"
+        )
 
 
 def _parse_signature_lines(block: str) -> list[tuple[str, bytes]]:
@@ -37,8 +44,18 @@ def _parse_signature_lines(block: str) -> list[tuple[str, bytes]]:
     return parsed_lines
 
 
+def extend_chain(note: str, chain: ConfigurationChain) -> None:
+    """Verifies and adds the configurations that `note` carries, if it has any."""
+    if match := _CONFIGURATIONS_LINE.search(note):
+        chain.extend_from_successors(decode_base64(match[1]))
+
+
+def remove_configurations(note: str) -> str:
+    return _CONFIGURATIONS_LINE.sub(lambda match: "" if match.end() == len(note) else match[0], note)
+
+
 def verify_checkpoint(note: str, chain: ConfigurationChain) -> Checkpoint:
-    """Returns the checkpoint of `note` if a quorum of its epoch signed it. Any configurations in it extend `chain`."""
+    """Returns the checkpoint of `note` if a quorum of its epoch signed it."""
     match = _TEXT.match(note)
     if match is None or not note.startswith("\n", match.end()):
         raise VerificationError("the checkpoint is not a signed note of four lines")
@@ -54,8 +71,6 @@ def verify_checkpoint(note: str, chain: ConfigurationChain) -> Checkpoint:
     expected_origin = chain.format_origin(checkpoint.shard)
     require(origin == expected_origin, f"the checkpoint's origin is {origin}; expected {expected_origin}")
     lines = _parse_signature_lines(note[match.end() + 1 :])
-    if lines[-1][0] == _CONFIGURATIONS_NAME:
-        chain.extend_from_successors(lines[-1][1])
     configuration = chain.get_configuration(checkpoint.epoch)
     numbers_by_key_name = {f"{configuration.members[number].name}/{shard}": number for number in configuration.voters}
     signatures: dict[int, bytes] = {}

@@ -1,7 +1,9 @@
 """Disclosures, which link a receipt to the original bytes of a sealed entry. docs/formats.md gives the layout."""
 
 import hmac
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from time import gmtime, strftime
 
 import zstandard
 from cryptography.exceptions import InvalidTag
@@ -10,7 +12,9 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
 from .chain import ConfigurationChain
-from .encoding import Decoder, JsonValue, VerificationError, check_range, compute_hash, decode_text, require
+from .checkpoint import extend_chain, remove_configurations
+from .encoding import Decoder, JsonValue, VerificationError, check_range, compute_hash, decode_text, encode_base64, require
+from .header import BlockHeader, verify_headers
 from .receipt import MAX_KEY_LENGTH, Receipt, ReceiptVerifier
 
 _SEALED_PREFIX = b"\xa5SEAL"
@@ -21,6 +25,8 @@ _WRAPPED_KEY_LENGTH = 84
 _AUTHOR_LENGTH = 16
 _MAX_DATA_LENGTH = 256 * 1024
 _MAX_CONTENT_LENGTH = 6 + MAX_KEY_LENGTH + _MAX_DATA_LENGTH + _AUTHOR_LENGTH
+_DETAIL_FIELDS = ("time", "member_name", "key", "entry", "headers")
+_RECEIPT_FIELDS = ("shard", "index", "leaf", "proof", "checkpoint")
 
 
 @dataclass(frozen=True)
@@ -38,21 +44,22 @@ def _decompress_content(plaintext: bytes) -> bytes:
     is_compressed = check_range("the compression flag", decoder.read_u8(), 0, 1)
     length = check_range("the content length", decoder.read_u32(), 1, _MAX_CONTENT_LENGTH)
     body = decoder.read_remainder()
-    if not is_compressed:
-        return body
-    try:
-        # The decompressor would allocate whatever size the frame states.
-        check_range("the content size of the zstd frame", zstandard.frame_content_size(body), -1, length)
-        return zstandard.ZstdDecompressor().decompress(body, max_output_size=length, allow_extra_data=False)
-    except zstandard.ZstdError as error:
-        raise VerificationError(f"the sealed content is not a zstd frame: {error}") from error
+    if is_compressed:
+        try:
+            # The decompressor would allocate whatever size the frame states.
+            check_range("the content size of the zstd frame", zstandard.frame_content_size(body), -1, length)
+            body = zstandard.ZstdDecompressor().decompress(body, max_output_size=length, allow_extra_data=False)
+        except zstandard.ZstdError as error:
+            raise VerificationError(f"the sealed content is not a zstd frame: {error}") from error
+    check_range("the length of the sealed content", len(body), length, length)
+    return body
 
 
-def _list_authors(chain: ConfigurationChain, receipt: Receipt) -> set[bytes]:
-    """Returns the identifier of each occupant of the receipt's member number, since the epoch of the entry is unknown."""
+def _list_authors(chain: ConfigurationChain, receipt: Receipt, epochs: Iterable[int]) -> set[bytes]:
+    """Returns the identifier of each occupant of the receipt's member number in `epochs`."""
     authorities = {
         configuration.members[receipt.member].tls_authority
-        for configuration in map(chain.get_configuration, range(receipt.checkpoint.epoch + 1))
+        for configuration in map(chain.get_configuration, epochs)
         if receipt.member in configuration.voters
     }
     return {compute_hash(chain.genesis.hash + receipt.member.to_bytes(2) + item)[:_AUTHOR_LENGTH] for item in authorities}
@@ -95,16 +102,49 @@ def _open_entry(stored_entry: bytes, entry_key: bytes, authors: set[bytes]) -> t
     return key, data
 
 
+def _check_receipt_copy(document: JsonValue) -> None:
+    """A line of an accounting's proof repeats its receipt at the top level, where the note may lack the configurations."""
+    if any(map(document.has_field, _RECEIPT_FIELDS)):
+        for name in _RECEIPT_FIELDS:
+            actual, expected = document[name].value, document["receipt"][name].value
+            is_short_note = name == "checkpoint" and actual == remove_configurations(str(expected))
+            require(is_short_note or (type(actual), actual) == (type(expected), expected), f"{name} differs from that of receipt")
+
+
+def _check_details(document: JsonValue, block: BlockHeader, disclosure: Disclosure, chain: ConfigurationChain) -> None:
+    members = chain.get_configuration(block.checkpoint.epoch).members
+    seconds, millis = divmod(block.time_millis, 1000)
+    for name, expected in (
+        ("time", strftime("%Y-%m-%dT%H:%M:%S", gmtime(seconds)) + f".{millis:03}Z"),
+        ("member_name", members[check_range("member", disclosure.receipt.member, 0, len(members) - 1)].name),
+        ("key", encode_base64(disclosure.key)),
+        ("entry", encode_base64(disclosure.data)),
+    ):
+        require(document[name].to_string() == expected, f"{name} is not what the disclosure proves")
+
+
 def verify_disclosure(disclosure_json: bytes | str, verifier: ReceiptVerifier) -> Disclosure:
-    """Verifies the receipt, key and data of a disclosure. It neither verifies nor returns a log time or a member's name."""
-    document = JsonValue.parse(disclosure_json).check_version()
+    """Verifies every field of a disclosure."""
+    document, chain = JsonValue.parse(disclosure_json).check_version(), verifier.chain
+    extend_chain(document["receipt"]["checkpoint"].to_string(), chain)
     receipt = verifier.verify_receipt(document["receipt"])
-    stored_entry = document["stored_entry"].to_bytes()
+    _check_receipt_copy(document)
+    block = None
+    if any(map(document.has_field, _DETAIL_FIELDS)):
+        block = verify_headers(document["headers"].to_bytes(), chain, receipt.shard, receipt.index)
+    stored_entry, entry_key = document["stored_entry"].to_bytes(), document["entry_key"].to_bytes()
     require(compute_hash(stored_entry) == receipt.entry_hash, "the SHA-256 of stored_entry is not the one in the receipt's leaf")
     key, data = receipt.stored_key, stored_entry
     if stored_entry.startswith(_SEALED_PREFIX):
-        key, data = _open_entry(stored_entry, document["entry_key"].to_bytes(), _list_authors(verifier.chain, receipt))
-    key_shard = int.from_bytes(compute_hash(key)[:8]) % verifier.chain.genesis.shard_count
+        # Without headers the entry's epoch is unknown.
+        epochs = range(receipt.checkpoint.epoch + 1) if block is None else [block.checkpoint.epoch]
+        key, data = _open_entry(stored_entry, entry_key, _list_authors(chain, receipt, epochs))
+    else:
+        require(not entry_key, "entry_key is not empty, but the entry is not sealed")
+    key_shard = int.from_bytes(compute_hash(key)[:8]) % chain.genesis.shard_count
     require(key_shard == receipt.shard, f"the entry is in shard {receipt.shard}, but its key routes to shard {key_shard}")
     text = disclosure_json if isinstance(disclosure_json, str) else decode_text(disclosure_json)
-    return Disclosure(receipt, key, data, text.strip())
+    disclosure = Disclosure(receipt, key, data, text.strip())
+    if block is not None:
+        _check_details(document, block, disclosure, chain)
+    return disclosure

@@ -122,6 +122,10 @@ def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
     return fields
 
 
+def _reject_constant(name: str) -> None:
+    raise ValueError(f"{name} is not a JSON value")
+
+
 class JsonValue:
     """A parsed JSON value, whose accessors raise VerificationError if it has another type."""
 
@@ -133,7 +137,8 @@ class JsonValue:
     def parse(text: bytes | str) -> "JsonValue":
         try:
             decoded = text if isinstance(text, str) else decode_text(text)
-            return JsonValue(json.loads(decoded.removeprefix("\ufeff"), object_pairs_hook=_create_object), "the document")
+            value = json.loads(decoded.removeprefix("\ufeff"), object_pairs_hook=_create_object, parse_constant=_reject_constant)
+            return JsonValue(value, "the document")
         except (ValueError, RecursionError) as error:
             raise VerificationError(f"invalid JSON: {error}") from error
 

@@ -8,7 +8,7 @@ from itertools import permutations
 from os import PathLike
 
 from .chain import ConfigurationChain
-from .checkpoint import Checkpoint, verify_checkpoint
+from .checkpoint import Checkpoint, extend_chain, verify_checkpoint
 from .encoding import (
     HASH_LENGTH,
     MAX_MEMBER_COUNT,
@@ -25,7 +25,7 @@ from .encoding import (
 )
 
 MAX_KEY_LENGTH = 256
-_TLOG_PROOF_HEADER = b"c2sp.org/tlog-proof@v1"
+_TLOG_PROOF_HEADER = "c2sp.org/tlog-proof@v1\n"
 _TLOG_PROOF = re.compile(r"extra (\S+)\nindex (0|[1-9][0-9]{0,18})\n((?:\S+\n)*)\n(.*)", re.DOTALL)
 
 
@@ -125,14 +125,21 @@ class ReceiptVerifier:
         return receipt_count
 
     def _read_receipts(self, path: str | PathLike[str]) -> Iterator[Receipt]:
-        with open(path, "rb") as file:
-            for line_number, line in enumerate(file, 1):
-                content = line.removeprefix(b"\xef\xbb\xbf").strip()
+        # Text mode turns CRLF and CR into LF. Latin-1 leaves the decoding to each line, so that an error can name it.
+        with open(path, encoding="latin-1") as file:
+            is_first = True
+            for line_number, raw_line in enumerate(file, 1):
+                line = raw_line.removeprefix("\xef\xbb\xbf")
+                content = line.strip(" \t\n")
                 try:
-                    if line_number == 1 and content == _TLOG_PROOF_HEADER:
-                        yield self._verify_tlog_proof(decode_text(file.read()).replace("\r\n", "\n"))
+                    if line_number == 1 and line == _TLOG_PROOF_HEADER:
+                        yield self._verify_tlog_proof(decode_text(file.read().encode("latin-1")))
                     elif content:
-                        yield self.verify_receipt(content)
+                        require(not (is_first and content[0] == "["), "found a JSON array; expected one object on each line")
+                        if is_first and content[-1] != "}":
+                            content = line + file.read()
+                        is_first = False
+                        yield self.verify_receipt(content.encode("latin-1"))
                 except VerificationError as error:
                     raise type(error)(f"{path}, line {line_number}: {error}") from error
 
@@ -140,6 +147,7 @@ class ReceiptVerifier:
         match = _TLOG_PROOF.fullmatch(text)
         if match is None:
             raise VerificationError("expected the lines extra and index, the proof, an empty line and a signed note")
+        extend_chain(match[4], self.chain)
         proof = [decode_base64(line, HASH_LENGTH) for line in match[3].split()]
         return self._verify_fields(int(match[2]), decode_base64(match[1]), proof, match[4])
 

@@ -35,6 +35,30 @@ class VectorTest(unittest.TestCase):
                 else:
                     self.assertRaises(VerificationError, compute_result, directory, case["kind"], path)
 
+    def test_edited_vectors_get_their_verdicts(self) -> None:
+        def verify_case(kind: str, genesis_file: Path, content: bytes) -> None:
+            verifier = ReceiptVerifier(ConfigurationChain.load(genesis_file))
+            if kind == "disclosure":
+                verify_disclosure(content, verifier)
+                return
+            with tempfile.NamedTemporaryFile() as file:
+                file.write(content)
+                file.flush()
+                verifier.verify_file(file.name)
+
+        # The package reads no file of several disclosures.
+        cases = [case for case in json.loads((VECTORS / "edits.json").read_bytes())["cases"] if case["kind"] != "content"]
+        self.assertGreater(len(cases), 50)
+        for case in cases:
+            content = (VECTORS / case["path"]).read_bytes()
+            for old, new in case["replacements"]:
+                content = content.replace(old.encode(), new.encode())
+            with self.subTest(kind=case["kind"], name=case["name"]):
+                if case["valid"]:
+                    verify_case(case["kind"], VECTORS / case["genesis"], content)
+                else:
+                    self.assertRaises(VerificationError, verify_case, case["kind"], VECTORS / case["genesis"], content)
+
     def test_disclosures_of_every_seal_version(self) -> None:
         def open_entries(name: str) -> list[bytes]:
             path = VECTORS / "disclosures" / name

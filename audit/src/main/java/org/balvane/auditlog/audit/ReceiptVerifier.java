@@ -1,6 +1,7 @@
 package org.balvane.auditlog.audit;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReceiptVerifier implements AutoCloseable {
     private static final int MAX_CACHED_CHECKPOINT_COUNT = 4096;
     private static final int MAX_TLOG_PROOF_BYTES = 128 << 20;
+    private static final int TLOG_PROOF_PREFIX_BYTES = 64;
     /** One thread reads the file and feeds no more tasks than this; further chunks would only fill the young generation. */
     private static final int MAX_TASK_COUNT = 12;
 
@@ -89,9 +91,7 @@ public final class ReceiptVerifier implements AutoCloseable {
         long lineCount = 0;
         long receiptCount = 0;
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
-                Stream<ChunkResult> results = TlogProof.detectFormat(input)
-                        ? Stream.of(verifyTlogProof(Bytes.wrap(input.readNBytes(MAX_TLOG_PROOF_BYTES))))
-                        : Parallel.mapInOrder(LineChunks.stream(input), MAX_TASK_COUNT, this::verifyLines)) {
+                Stream<ChunkResult> results = verifyChunks(input, file)) {
             for (Iterator<ChunkResult> iterator = results.iterator(); iterator.hasNext(); ) {
                 ChunkResult result = iterator.next();
                 if (result.error() != null) {
@@ -112,6 +112,26 @@ public final class ReceiptVerifier implements AutoCloseable {
             }
         }
         return receiptCount;
+    }
+
+    /** Compares the verified {@code receipt}, which is on line {@code lineNumber} of {@code file}, with all earlier ones. */
+    public void compareReceipt(Receipt receipt, Path file, long lineNumber) throws VerificationException {
+        epochRanges.add(receipt.certified().checkpoint(), file + ":" + lineNumber);
+        compareClaims(List.of(new Claim(0, receipt)), file, lineNumber);
+    }
+
+    /** Returns the tlog-proof in {@code input} with LF line ends and no byte order mark. Otherwise it resets {@code input} and returns null. */
+    public static @Nullable String readTlogProof(InputStream input) throws IOException {
+        input.mark(TLOG_PROOF_PREFIX_BYTES);
+        String prefix = normalizeText(input.readNBytes(TLOG_PROOF_PREFIX_BYTES));
+        input.reset();
+        return TlogProof.detectFormat(new ByteArrayInputStream(prefix.getBytes(StandardCharsets.UTF_8)))
+                ? normalizeText(input.readNBytes(MAX_TLOG_PROOF_BYTES))
+                : null;
+    }
+
+    private static String normalizeText(byte[] content) {
+        return Bytes.wrap(content).toUtf8().replaceFirst("^\ufeff", "").replaceAll("\r\n?", "\n");
     }
 
     /** Returns how many of the verified receipts are signed by the keys of an epoch that is known to have ended. */
@@ -151,9 +171,16 @@ public final class ReceiptVerifier implements AutoCloseable {
         }
     }
 
-    private ChunkResult verifyTlogProof(Bytes content) {
+    private Stream<ChunkResult> verifyChunks(InputStream input, Path file) throws IOException {
+        String tlogProof = readTlogProof(input);
+        return tlogProof != null
+                ? Stream.of(verifyTlogProof(tlogProof))
+                : Parallel.mapInOrder(
+                        LineChunks.stream(input, file, LineChunks.CHUNK_BYTES), MAX_TASK_COUNT, this::verifyLines);
+    }
+
+    private ChunkResult verifyTlogProof(String text) {
         try {
-            String text = content.toUtf8();
             chain = SignedNote.extendChain(text, chain);
             Receipt receipt = TlogProof.parse(text, chain);
             receipt.verify(chain);
@@ -166,23 +193,18 @@ public final class ReceiptVerifier implements AutoCloseable {
     private ChunkResult verifyLines(Bytes chunk) {
         ReceiptJson json = new ReceiptJson();
         Map<CertifiedCheckpoint, Integer> firstLines = new LinkedHashMap<>();
-        // One byte is one character in this charset, and String.indexOf is vectorized.
-        String text = new String(chunk.array(), chunk.offset(), chunk.length(), StandardCharsets.ISO_8859_1);
         int lineCount = 0;
         List<Claim> claims = new ArrayList<>();
         try {
-            for (int start = 0; start < text.length(); ) {
-                int newline = text.indexOf('\n', start);
-                int end = newline < 0 ? text.length() : newline;
+            for (Bytes line : LineChunks.splitLines(chunk)) {
                 lineCount++;
-                if (end - start > 1 || !text.substring(start, end).isBlank()) {
-                    Receipt receipt = json.parse(chunk.slice(start, end - start), chain);
+                if (line.length() > 0) {
+                    Receipt receipt = json.parse(line, chain);
                     receipt.verifyInclusion();
                     firstLines.putIfAbsent(receipt.certified(), lineCount);
                     chain.verifyRetained(receipt.certified().checkpoint(), receipt.index());
                     claims.add(new Claim(lineCount, receipt));
                 }
-                start = end + 1;
             }
         } catch (VerificationException | FormatException e) {
             return verifyCheckpoints(new ChunkResult(lineCount, claims, firstLines, e));

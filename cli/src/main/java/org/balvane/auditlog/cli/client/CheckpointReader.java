@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.balvane.auditlog.audit.ReceiptVerifier;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -12,7 +13,6 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
-import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.receipt.ConsistencyFile;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.SignedNote;
@@ -43,8 +43,8 @@ final class CheckpointReader {
     private static @Nullable CertifiedCheckpoint readProof(LogSource source, Path file)
             throws IOException, VerificationException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-            if (TlogProof.detectFormat(input)) {
-                String text = TextFiles.read(file).toUtf8();
+            String text = ReceiptVerifier.readTlogProof(input);
+            if (text != null) {
                 ConfigurationChain chain = SignedNote.extendChain(text, source.getConfigurations());
                 Receipt receipt = TlogProof.parse(text, chain);
                 receipt.verify(chain);

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import org.balvane.auditlog.audit.LineChunks;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -27,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** Selects a receipt from a JSON Lines file, and learns newer epochs from the source as needed. */
 final class ReceiptReader {
     private static final int THREAD_COUNT = 8;
-    private static final int CHUNK_BYTES = 512 * 1024;
 
     private record Line(long number, Bytes text) {}
 
@@ -75,11 +76,16 @@ final class ReceiptReader {
         Receipt largest = null;
         Queue<BackgroundTask<@Nullable Receipt>> tasks = new ArrayDeque<>();
         try (InputStream input = Files.newInputStream(file)) {
-            LineReader lines = new LineReader(input, file.toString());
-            while (true) {
-                List<Line> chunk = readChunk(lines);
-                if (chunk.isEmpty()) {
-                    break;
+            Iterator<Bytes> chunks =
+                    LineChunks.stream(input, file, LineChunks.CHUNK_BYTES).iterator();
+            long lineCount = 0;
+            while (chunks.hasNext()) {
+                List<Line> chunk = new ArrayList<>();
+                for (Bytes text : LineChunks.splitLines(chunks.next())) {
+                    lineCount++;
+                    if (text.length() > 0) {
+                        chunk.add(new Line(lineCount, text));
+                    }
                 }
                 tasks.add(new BackgroundTask<>(() -> searchChunk(chunk)));
                 if (tasks.size() > THREAD_COUNT) {
@@ -91,19 +97,6 @@ final class ReceiptReader {
             largest = selectLarger(largest, tasks.remove().await());
         }
         return largest;
-    }
-
-    private static List<Line> readChunk(LineReader lines) throws IOException {
-        List<Line> chunk = new ArrayList<>();
-        long endPosition = lines.getPosition() + CHUNK_BYTES;
-        while (lines.getPosition() < endPosition) {
-            Bytes text = lines.readLine();
-            if (text == null) {
-                break;
-            }
-            chunk.add(new Line(lines.getLineNumber(), text));
-        }
-        return chunk;
     }
 
     private @Nullable Receipt searchChunk(List<Line> chunk)

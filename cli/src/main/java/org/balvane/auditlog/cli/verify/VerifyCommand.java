@@ -4,23 +4,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
-import org.balvane.auditlog.client.input.PrintableText;
-import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.Json;
-import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.receipt.ConsistencyFile;
-import org.balvane.auditlog.format.receipt.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -88,49 +79,13 @@ public final class VerifyCommand {
                     "Checks the output of 'prove content', or a disclosure on each line, and writes the original bytes.")
     void verifyContent(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
             throws IOException, VerificationException {
-        ConfigurationChain chain = genesis.readChain();
-        Bytes content = TextFiles.read(file);
-        List<String> lines = content.toUtf8()
-                .lines()
-                .map(String::strip)
-                .filter(line -> !line.isEmpty())
-                .toList();
-        if (lines.size() < 2 || !lines.getFirst().endsWith("}")) {
-            printContent(Disclosure.verify(content, chain), "");
-            return;
+        List<DisclosureFile.Content> contents = DisclosureFile.verifyFile(file, genesis.readChain());
+        for (DisclosureFile.Content content : contents) {
+            System.out.writeBytes(content.data().toByteArray());
+            System.out.print(contents.size() == 1 ? "" : "\n");
+            System.out.flush();
+            spec.commandLine().getErr().println("OK: " + content.description());
         }
-        List<Disclosure> disclosures = new ArrayList<>();
-        for (String line : lines) {
-            try {
-                disclosures.add(Disclosure.verify(Bytes.fromUtf8(line), chain));
-            } catch (VerificationException e) {
-                throw e instanceof UnknownEpochException
-                        ? e
-                        : new VerificationException(
-                                "disclosure " + (disclosures.size() + 1) + ": " + e.getMessage(), e);
-            }
-        }
-        disclosures.forEach(disclosure -> printContent(disclosure, "\n"));
-    }
-
-    private void printContent(Disclosure disclosure, String terminator) {
-        Entry entry = disclosure.entry();
-        Disclosure.Details details = disclosure.details();
-        Receipt receipt = disclosure.receipt();
-        System.out.writeBytes(entry.data().toByteArray());
-        System.out.print(terminator);
-        System.out.flush();
-        spec.commandLine()
-                .getErr()
-                .println("OK: these " + entry.data().length() + " bytes are entry " + receipt.index() + " of shard "
-                        + receipt.getShard()
-                        + (disclosure.isAuthorVerified() ? ", from member " : ", appended by member ")
-                        + receipt.leaf().producer().member()
-                        + (details == null ? "" : " (" + details.memberName() + "), at log time " + details.time())
-                        + ", with routing key " + PrintableText.formatQuoted(entry.key())
-                        + (disclosure.isAuthorVerified()
-                                ? ""
-                                : "; author unverified, because seal version 1 names none"));
     }
 
     @Command(name = "evidence", description = "Checks a proof of equivocation, and names the member.")

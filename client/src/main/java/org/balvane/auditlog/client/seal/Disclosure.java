@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public record Disclosure(
         Receipt receipt, Entry entry, @Nullable Details details, boolean isAuthorVerified) {
     private static final Set<String> DETAIL_FIELDS = Set.of("time", "member_name", "key", "entry", "headers");
+    private static final Set<String> RECEIPT_FIELDS = Set.of("shard", "index", "leaf", "proof", "checkpoint");
 
     /** The fields that a reader needs no cryptography for, and the {@code headers} that prove the first two. All but those two are base64. */
     public record Details(String time, String memberName, String key, String entry, String headers) {}
@@ -65,6 +66,11 @@ public record Disclosure(
                 .toUtf8();
     }
 
+    /** Returns {@code chain}, extended by the verified configurations that the disclosure {@code json} carries. */
+    public static ConfigurationChain extendChain(Bytes json, ConfigurationChain chain) throws VerificationException {
+        return SignedNote.extendChain(Json.parse(json, Proof.class).receipt().checkpoint(), chain);
+    }
+
     /** Verifies every field of a result of {@link #format}. */
     public static Disclosure verify(Bytes json, ConfigurationChain genesis) throws VerificationException {
         Proof proof = Json.parse(json, Proof.class);
@@ -77,9 +83,12 @@ public record Disclosure(
         int member = receipt.leaf().producer().member();
         boolean isAuthorVerified = !Entry.isSealed(storedData) || SealedData.namesAuthor(storedData);
         Map<?, ?> fields = Json.parse(json, Map.class);
+        if (!Collections.disjoint(fields.keySet(), RECEIPT_FIELDS)) {
+            checkReceiptCopy(Json.parse(json, ReceiptJson.Line.class), proof.receipt());
+        }
         if (Collections.disjoint(fields.keySet(), DETAIL_FIELDS)) {
             // Without headers the entry's epoch is unknown, and the disclosure names no occupant of the member number.
-            List<Author> occupants = IntStream.rangeClosed(0, chain.getEpoch())
+            List<Author> occupants = IntStream.rangeClosed(0, receipt.certified().checkpoint().epoch())
                     .filter(epoch -> chain.getConfiguration(epoch).isVoter(member))
                     .mapToObj(epoch -> Author.fromEpoch(chain, epoch, member))
                     .toList();
@@ -95,6 +104,18 @@ public record Disclosure(
             throw new VerificationException("time, member_name, key or entry is not what the disclosure proves");
         }
         return new Disclosure(receipt, entry, claimed, isAuthorVerified);
+    }
+
+    /** A line of an accounting's proof repeats its receipt at the top level, where the note may lack the configurations. */
+    private static void checkReceiptCopy(ReceiptJson.Line copy, ReceiptJson.Line receipt) throws VerificationException {
+        String note = receipt.checkpoint();
+        if (!note.equals(copy.checkpoint())) {
+            note = note.replaceFirst("(?<=\n)\u2014 auditlog/configurations [^\n]*\n\\z", "");
+        }
+        if (!copy.equals(
+                new ReceiptJson.Line(receipt.shard(), receipt.index(), receipt.leaf(), receipt.proof(), note))) {
+            throw new VerificationException("shard, index, leaf, proof or checkpoint differs from that of receipt");
+        }
     }
 
     private static Committee findCommittee(Receipt receipt, CertifiedRange range, ConfigurationChain chain)
@@ -131,6 +152,9 @@ public record Disclosure(
             throws VerificationException {
         if (!Hash.compute(storedData).equals(receipt.leaf().entryHash())) {
             throw new VerificationException("the stored entry's SHA-256 is not the one in the receipt's leaf");
+        }
+        if (!Entry.isSealed(storedData) && entryKey.length() > 0) {
+            throw new VerificationException("entry_key is not empty, but the entry is not sealed");
         }
         Entry entry = Entry.isSealed(storedData)
                 ? SealedData.parse(storedData).open(entryKey, appenders)
