@@ -43,7 +43,8 @@ public final class LineChunks {
 
     /** Returns each line of {@code chunk}, which is empty if it is blank. An object that its first line does not close is the last element. */
     public static List<Bytes> splitLines(Bytes chunk) {
-        // One byte is one character in this charset, and String.indexOf is vectorized. The replacements keep every offset.
+        // One byte is one character in this charset, and String.indexOf is vectorized. The replacements keep every
+        // offset.
         String text = new String(chunk.array(), chunk.offset(), chunk.length(), StandardCharsets.ISO_8859_1)
                 .replace("\r\n", " \n")
                 .replace('\r', '\n');

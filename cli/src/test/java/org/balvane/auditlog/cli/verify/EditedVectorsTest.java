@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class EditedVectorsTest {
     private static final Path VECTORS = Path.of(System.getProperty("auditlog.root"), "vectors");
 
-    record Case(String name, String kind, String genesis, String path, List<List<String>> replacements, boolean valid) {}
+    record Case(
+            String name, String kind, String genesis, String path, List<List<String>> replacements, boolean valid) {}
 
     record Manifest(List<Case> cases) {}
 

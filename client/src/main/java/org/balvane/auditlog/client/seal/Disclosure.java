@@ -88,7 +88,8 @@ public record Disclosure(
         }
         if (Collections.disjoint(fields.keySet(), DETAIL_FIELDS)) {
             // Without headers the entry's epoch is unknown, and the disclosure names no occupant of the member number.
-            List<Author> occupants = IntStream.rangeClosed(0, receipt.certified().checkpoint().epoch())
+            List<Author> occupants = IntStream.rangeClosed(
+                            0, receipt.certified().checkpoint().epoch())
                     .filter(epoch -> chain.getConfiguration(epoch).isVoter(member))
                     .mapToObj(epoch -> Author.fromEpoch(chain, epoch, member))
                     .toList();
