@@ -1,5 +1,7 @@
 package org.balvane.auditlog.archive;
 
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.core.ResponseBytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -220,12 +222,19 @@ public final class S3Archive implements Archive {
 
     @Override
     public Bytes readRange(String key, long offset, int length) throws IOException {
-        return Bytes.wrap(readObject(
-                        key,
-                        () -> client.getObjectAsBytes(request -> request.bucket(bucket)
-                                .key(prefix + key)
-                                .range("bytes=" + offset + "-" + (offset + length - 1))))
-                .asByteArrayUnsafe());
+        ResponseBytes<GetObjectResponse> part = readObject(
+                key,
+                () -> client.getObjectAsBytes(request -> request.bucket(bucket)
+                        .key(prefix + key)
+                        .range("bytes=" + offset + "-" + (offset + length - 1))));
+        Bytes content = Bytes.wrap(part.asByteArrayUnsafe());
+        Long announcedLength = part.response().contentLength();
+        // A cut or misrouted response must not look like a damaged object.
+        if (content.length() > length || (announcedLength != null && announcedLength != content.length())) {
+            throw new IOException(location + " at " + settings.endpoint() + " sent " + content.length() + " bytes of " + key
+                    + " at offset " + offset + "; expected " + length);
+        }
+        return content;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.storage.Disk;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -106,9 +108,12 @@ public record CodedDirectory(Path path) {
         CodedLayout layout = getLayout();
         Path filePath = layout.getRangeFile(number);
         try {
-            RangeFile file = RangeFile.open(Files.exists(filePath) ? filePath : layout.getPendingFile());
+            RangeFile file = RangeFile.open(Files.notExists(filePath) ? layout.getPendingFile() : filePath);
             return file.getCustody().range().number() == number ? file : null;
-        } catch (IOException | FormatException _) {
+        } catch (IOException | FormatException e) {
+            if (e instanceof IOException failure && Disk.isOutage(failure)) {
+                throw new UncheckedIOException(failure);
+            }
             return null;
         }
     }

@@ -87,8 +87,7 @@ final class CodedRanges implements CodedHistory {
         try {
             return query.run(new Section(store.getCatalog().findByHeight(findCeilingHeight(height))));
         } catch (IOException | UncheckedIOException | FormatException e) {
-            throw new HistoryUnavailableException(
-                    HistoryUnavailableException.Reason.DAMAGED, "cannot read the coded height " + height + ": " + e);
+            throw HistoryUnavailableException.ofReadFailure("cannot read the coded height " + height + ": " + e, e);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.format.FormatException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +54,11 @@ final class Custodian {
     private @Nullable CustodyClaim claim;
     private long nextClaimNanos;
 
+    private interface Step {
+        /** Returns whether it made progress. */
+        boolean run() throws IOException, VerificationException, InterruptedException;
+    }
+
     Custodian(LogStore log, RangeStore store, PeerSource peers, CustodyHost host, boolean keepsFullCopies) {
         this.log = log;
         this.store = store;
@@ -93,7 +99,38 @@ final class Custodian {
         if (known.getCount() > expired.rangeCount()) {
             store.markExpired(expired);
         }
-        if (deleteExpiredFiles() || store.holdExistingFiles()) {
+        return runIndependently(
+                this::deleteExpiredFiles,
+                () -> advanceCustody(state, known),
+                () -> {
+                    if (known.equals(logged)) {
+                        voteForExpiry(state);
+                    }
+                    return false;
+                },
+                () -> mover != null && mover.deleteExpiredFiles());
+    }
+
+    /** Runs every step, and returns whether one made progress. If none did, throws the first failure. */
+    private static boolean runIndependently(Step... steps) throws IOException, VerificationException, InterruptedException {
+        boolean hasProgressed = false;
+        Step throwFailure = null;
+        for (Step step : steps) {
+            try {
+                hasProgressed |= step.run();
+            } catch (IOException | VerificationException | HistoryUnavailableException | FormatException e) {
+                throwFailure = Objects.requireNonNullElse(throwFailure, () -> {
+                    throw e;
+                });
+            }
+        }
+        return hasProgressed || (throwFailure != null && throwFailure.run());
+    }
+
+    /** Does the most urgent step towards holding every certified range, or else signs for the next. */
+    private boolean advanceCustody(LedgerState state, RangeSeries known) throws IOException, VerificationException, InterruptedException {
+        RangeSeries logged = state.getRanges().coded();
+        if (store.holdExistingFiles()) {
             return true;
         }
         // A failing store ends the step here, so that the node neither signs nor fills its disk with repaired files.
@@ -111,11 +148,16 @@ final class Custodian {
         } else if (sweepNextFile(state)) {
             return true;
         } else if (known.equals(logged)) {
-            deleteFullCopies(known);
             claimCustody(state);
-            voteForExpiry(state);
-            voteForNextRange(state);
-            return hasMoved || (mover != null && mover.deleteExpiredFiles());
+            return runIndependently(
+                    () -> {
+                        deleteFullCopies(known);
+                        return hasMoved;
+                    },
+                    () -> {
+                        voteForNextRange(state);
+                        return false;
+                    });
         } else {
             // The node has restarted below a checkpoint that it had seen.
             return false;

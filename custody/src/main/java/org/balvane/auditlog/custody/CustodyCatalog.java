@@ -54,7 +54,7 @@ final class CustodyCatalog {
     CustodyCatalog(Disk disk, Path path) throws IOException {
         this.disk = disk;
         this.path = path;
-        loadPrefix(Files.exists(path) ? Files.size(path) / ROW_BYTES : 0);
+        loadPrefix(countStoredRows());
     }
 
     RangeSeries getSeries() {
@@ -135,9 +135,17 @@ final class CustodyCatalog {
     boolean dropDamagedRows() throws IOException {
         boolean isDamaged = firstDamagedRow.get() < series.getCount();
         if (isDamaged) {
-            loadPrefix(Math.min(firstDamagedRow.get(), Files.exists(path) ? Files.size(path) / ROW_BYTES : 0));
+            loadPrefix(Math.min(firstDamagedRow.get(), countStoredRows()));
         }
         return isDamaged;
+    }
+
+    private long countStoredRows() throws IOException {
+        try {
+            return Files.size(path) / ROW_BYTES;
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
     }
 
     private void loadPrefix(long maxCount) throws IOException {
@@ -191,7 +199,10 @@ final class CustodyCatalog {
                 throw new FormatException("its checksum or number is wrong");
             }
             return row;
-        } catch (FormatException | NoSuchFileException e) {
+        } catch (IOException | FormatException e) {
+            if (Disk.isOutage(e)) {
+                throw e;
+            }
             firstDamagedRow.accumulateAndGet(number, Math::min);
             throw new FormatException("row " + number + " of " + path + " is damaged: " + e.getMessage(), e);
         }

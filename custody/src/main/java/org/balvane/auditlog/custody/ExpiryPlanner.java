@@ -20,7 +20,7 @@ record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
     private static final int MAX_CHECKPOINT_DISTANCE = 128;
 
     /**
-     * Returns the last range to expire next, or null. The node holds every coded range of {@code state}. A batch is a power of two, and
+     * Returns the last range to expire next, or null. The catalog has every coded range of {@code state}. A batch is a power of two, and
      * at most half of what is due, so that members whose log times differ propose the same.
      */
     @Nullable

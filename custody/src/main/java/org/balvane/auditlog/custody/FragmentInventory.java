@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.storage.Disk;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -67,7 +69,7 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
     }
 
     /**
-     * Lists the files of a stopped node.
+     * Lists the files of a stopped node. An outage of the disk or store is an error, since an omitted file may be recorded as lost.
      *
      * @param verifiesContent whether to read every file and leave out the damaged ones. Otherwise it opens only those at the ends of each
      *     run with one epoch and the same fragments
@@ -203,7 +205,12 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
         try {
             RangeFile.readBack(location, _ -> {});
             return true;
-        } catch (IOException | FormatException _) {
+        } catch (IOException e) {
+            if (Disk.isOutage(e)) {
+                throw new UncheckedIOException(e);
+            }
+            return false;
+        } catch (FormatException _) {
             return false;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

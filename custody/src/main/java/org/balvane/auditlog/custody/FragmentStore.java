@@ -1,5 +1,14 @@
 package org.balvane.auditlog.custody;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.UUID;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -24,16 +33,27 @@ import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's range files in its member's directory or S3 store. An absent file is a {@link NoSuchFileException}, and an unreadable one a
- * {@link FormatException}. Any other failure is an outage, which must start no repair: a {@link HistoryUnavailableException}. Thread-safe.
+ * One node's range files in its member's directory or S3 store. A file that a working listing lacks is a {@link NoSuchFileException},
+ * and a short one a {@link FormatException}. Any other failure, and a timeout, is an outage, which must start no repair: a
+ * {@link HistoryUnavailableException}. Thread-safe.
  */
 public final class FragmentStore implements Closeable {
+    /** For a request of a reader, apart from the time for its bytes. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+    /** For listings, uploads and deletions, for which no client waits. */
+    private static final Duration MAINTENANCE_TIMEOUT = Duration.ofMinutes(5);
+
+    private static final int MIN_BYTES_PER_SECOND = 128 << 10;
+    /** Bounds the threads that a hung mount keeps. */
+    private static final int MAX_THREAD_COUNT = 512;
+
+    private final Duration readTimeout;
     private final Archive.Opener opener;
     private final String location;
     private final String prefix;
 
     /** A read from a socket or a hung mount ignores an interrupt, so the callers only wait for these threads. */
-    private final ExecutorService executor = Executors.newCachedThreadPool(
+    private final ExecutorService executor = new ThreadPoolExecutor(0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(),
             Thread.ofPlatform().name("fragment-store-", 0).daemon().factory());
 
     /** For reads. It is opened again after an outage, whose cause may be expired credentials. */
@@ -45,6 +65,11 @@ public final class FragmentStore implements Closeable {
 
     /** Opens nothing yet. Several nodes, members and clusters may share a {@code location}. */
     public FragmentStore(Archive.Opener opener, String location, Origin origin, int member) {
+        this(opener, location, origin, member, READ_TIMEOUT);
+    }
+
+    FragmentStore(Archive.Opener opener, String location, Origin origin, int member, Duration readTimeout) {
+        this.readTimeout = readTimeout;
         this.opener = opener;
         this.location = location;
         prefix = CodedLayout.getStorePrefix(origin) + member + "/";
@@ -56,7 +81,7 @@ public final class FragmentStore implements Closeable {
     }
 
     RangeLocation locateFile(long number) {
-        return new StoredFile(getKey(number));
+        return new StoredFile(number);
     }
 
     /** Lists the numbers of the files in the bucket of {@code number}. */
@@ -70,7 +95,7 @@ public final class FragmentStore implements Closeable {
 
     private NavigableSet<Long> listNumbers(String keyPrefix) throws IOException {
         NavigableSet<Long> numbers = new TreeSet<>();
-        for (Archive.StoredFile file : runOnNewArchive(store -> store.listFiles(keyPrefix))) {
+        for (Archive.StoredFile file : runOnNewArchive(MAINTENANCE_TIMEOUT, store -> store.listFiles(keyPrefix))) {
             long listed = CodedLayout.parseNumber(file.key());
             if (listed >= 0 && file.key().equals(getKey(listed))) {
                 numbers.add(listed);
@@ -81,20 +106,18 @@ public final class FragmentStore implements Closeable {
 
     /** Creates or replaces a file atomically and durably. */
     void uploadFile(long number, Path source) throws IOException {
-        runOnNewArchive(store -> {
-            store.replaceFile(getKey(number), source);
+        runOnNewArchive(addTransferTime(MAINTENANCE_TIMEOUT, Files.size(source)), store -> { store.replaceFile(getKey(number), source);
             return source;
         });
     }
 
     /** Deletes what a kill during an upload has left in the bucket of {@code number}. */
     void deleteAbandonedFiles(long number) throws IOException {
-        runOperation(store -> store.deleteAbandonedFiles(getBucketPrefix(number), false));
+        runOnNewArchive(MAINTENANCE_TIMEOUT, store -> store.deleteAbandonedFiles(getBucketPrefix(number), false));
     }
 
     void deleteFile(long number) throws IOException {
-        runOperation(store -> {
-            store.deleteFile(getKey(number));
+        runOperation(number, MAINTENANCE_TIMEOUT, store -> { store.deleteFile(getKey(number));
             return number;
         });
     }
@@ -119,8 +142,7 @@ public final class FragmentStore implements Closeable {
     }
 
     /** Opening shows whether the whole store has gone, as an unmounted directory does, which would otherwise look empty. */
-    private <T> T runOnNewArchive(Operation<T> operation) throws IOException {
-        return awaitResult(() -> {
+    private <T> T runOnNewArchive(Duration timeout, Operation<T> operation) throws IOException { return awaitResult(timeout, () -> {
             try (Archive store = opener.openArchive(location)) {
                 return operation.run(store);
             } catch (NoSuchFileException | FormatException e) {
@@ -129,19 +151,33 @@ public final class FragmentStore implements Closeable {
         });
     }
 
-    private <T> T runOperation(Operation<T> operation) throws IOException {
+    private <T> T runOperation(long number, Duration timeout, Operation<T> operation) throws IOException {
         try {
-            return awaitResult(() -> operation.run(openArchive()));
+            return awaitResult(timeout, () -> operation.run(openArchive()));
         } catch (NoSuchFileException e) {
-            var _ = runOnNewArchive(store -> store);
+            // A proxy without a route, or a store without its bucket, answers every request with "not found".
+            if (listBucket(number).contains(number)) {
+                throw createOutage("it lists " + getKey(number) + ", and does not find it");
+            }
             throw e;
         }
     }
 
-    private <T> T awaitResult(Callable<T> task) throws IOException {
-        Future<T> result = executor.submit(task);
+    private static Duration addTransferTime(Duration timeout, long byteCount) {
+        return timeout.plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
+    }
+
+    private <T> T awaitResult(Duration timeout, Callable<T> task) throws IOException {
+        RemoteReads.checkAllowed();
+        FutureTask<T> result = new FutureTask<>(task);
         try {
-            return result.get();
+            executor.execute(result);
+            return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException _) {
+            throw createOutage("it has not answered " + MAX_THREAD_COUNT + " requests");
+        } catch (TimeoutException _) {
+            result.cancel(true);
+            throw createOutage("it gave no answer within " + timeout.toMillis() + " ms");
         } catch (InterruptedException _) {
             result.cancel(true);
             Thread.currentThread().interrupt();
@@ -154,11 +190,13 @@ public final class FragmentStore implements Closeable {
                 throw absence;
             }
             closeArchive();
-            throw new HistoryUnavailableException(
-                    HistoryUnavailableException.Reason.DAMAGED,
-                    "the fragment store " + location + " is unavailable: "
-                            + describeFailure(Objects.requireNonNull(e.getCause())));
+            throw createOutage(describeFailure(Objects.requireNonNull(e.getCause())));
         }
+    }
+
+    private HistoryUnavailableException createOutage(String cause) {
+        return new HistoryUnavailableException(
+                HistoryUnavailableException.Reason.UNAVAILABLE, "the fragment store " + location + " is unavailable: " + cause);
     }
 
     /** The message of a file system's failure may be only a path. */
@@ -199,26 +237,27 @@ public final class FragmentStore implements Closeable {
     }
 
     private final class StoredFile implements RangeLocation {
+        private final long number;
         private final String key;
 
-        StoredFile(String key) {
-            this.key = key;
+        StoredFile(long number) {
+            this.number = number;
+            key = getKey(number);
         }
 
         @Override
         public long readSize() throws IOException {
-            return runOperation(store -> store.describeFile(key).size());
+            return runOperation(number, readTimeout, store -> store.describeFile(key).size());
         }
 
         @Override
         public Bytes read(long offset, int length) throws IOException {
-            return length == 0 ? Bytes.EMPTY : runOperation(store -> readPart(store, offset, length));
+            return length == 0 ? Bytes.EMPTY : runOperation(number, addTransferTime(readTimeout, length), store -> readExactly(store, offset, length));
         }
 
         @Override
         public void dropCachedContent() throws IOException {
-            runOperation(store -> {
-                store.dropCachedContent(key);
+            runOperation(number, MAINTENANCE_TIMEOUT, store -> { store.dropCachedContent(key);
                 return key;
             });
         }
@@ -228,22 +267,7 @@ public final class FragmentStore implements Closeable {
             return key + " in " + location;
         }
 
-        private Bytes readPart(Archive store, long offset, int length) throws IOException {
-            try {
-                return readExactly(store, offset, length);
-            } catch (NoSuchFileException | ColdStorageException | FormatException e) {
-                throw e;
-            } catch (IOException | RuntimeException _) {
-                // A part that fails twice, while the store still describes its file, is lost like a bad sector.
-                store.describeFile(key);
-            }
-            try {
-                return readExactly(store, offset, length);
-            } catch (IOException | RuntimeException e) {
-                store.describeFile(key);
-                throw new FormatException("offset " + offset + " is unreadable: " + e, e);
-            }
-        }
+        
 
         private Bytes readExactly(Archive store, long offset, int length) throws IOException {
             Bytes part = store.readRange(key, offset, length);

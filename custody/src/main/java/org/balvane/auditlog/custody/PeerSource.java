@@ -43,12 +43,15 @@ final class PeerSource implements ContentReader.Source {
     public void collectCells(StripeRun run, StripeDecoder decoder) throws IOException {
         Custody custody = run.custody();
         long number = custody.range().number();
+        RemoteReads.checkAllowed();
+        HistoryUnavailableException outage = null;
         if (store.isHeld(number)) {
             try {
                 decoder.addCells(store.queryFile(custody, file -> file.readCells(run)));
-
-            } catch (HistoryUnavailableException | VerificationException _) {
-                // The store has noted the damage, and one more peer replaces this fragment.
+            } catch (HistoryUnavailableException e) {
+                outage = e.getReason() == HistoryUnavailableException.Reason.UNAVAILABLE ? e : null;
+            } catch (VerificationException _) {
+                // One more peer replaces this fragment, as it does a damaged one.
             }
         }
         try {
@@ -61,6 +64,9 @@ final class PeerSource implements ContentReader.Source {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while fetching " + custody.range());
+        }
+        if (outage != null && decoder.countMissingFragments() > 0) {
+            throw outage;
         }
     }
 

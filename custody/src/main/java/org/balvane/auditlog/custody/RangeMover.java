@@ -51,7 +51,7 @@ final class RangeMover {
             }
         } catch (NoSuchFileException | FormatException e) {
             throw new HistoryUnavailableException(
-                    HistoryUnavailableException.Reason.DAMAGED,
+                    HistoryUnavailableException.Reason.UNAVAILABLE,
                     "the copy of " + path + " in " + target + " does not read back: " + e);
         }
         store.deleteLocalFile(number);

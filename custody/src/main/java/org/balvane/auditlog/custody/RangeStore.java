@@ -265,15 +265,19 @@ public final class RangeStore {
     /** Returns the pending file, or null if it is absent or damaged. */
     @Nullable
     RangeFile readPending() throws IOException, InterruptedException {
+        RangeFile file;
         try {
-            RangeFile file = RangeFile.readBack(
+            file = RangeFile.readBack(
                     new RangeLocation.Local(layout.getPendingFile()), new Pacer(READ_BACK_BYTES_PER_SECOND)::pace);
-            // A killed process may have left its name unsynced.
-            disk.syncDirectory(layout.directory());
-            return file;
-        } catch (NoSuchFileException | FormatException _) {
+        } catch (IOException | FormatException e) {
+            if (Disk.isOutage(e)) {
+                throw e;
+            }
             return null;
         }
+        // A killed process may have left its name unsynced.
+        disk.syncDirectory(layout.directory());
+        return file;
     }
 
     /** Returns the statement of the last pending file, which may have been certified since, or null. */
@@ -328,9 +332,10 @@ public final class RangeStore {
         if (!Thread.currentThread().isInterrupted()
                 && number >= expired.rangeCount()
                 && !isLost(custody.range())
-                && addSuspect(custody.range())) {
-            onDamage.accept(description);
+                && addSuspect(custody.range())
+ && !Disk.isOutage(cause)) {
+ onDamage.accept(description);
         }
-        return new HistoryUnavailableException(HistoryUnavailableException.Reason.DAMAGED, description);
+        return HistoryUnavailableException.ofReadFailure(description, cause);
     }
 }

@@ -61,6 +61,22 @@ class CustodyCatalogTest {
         assertThat(file).hasBinaryContent(whole);
     }
 
+    /** A directory opens like a file, and then fails each read as a bad sector does. */
+    @Test
+    void unreadableRowsAndAnUnreadablePendingFileAreDamage() throws Exception {
+        CodedLayout layout = CodedLayout.of(directory);
+        for (int number = 0; number < 20; number++) {
+            // On some file systems, only its entries give a directory the size of a row.
+            Files.createDirectories(layout.getCatalog().resolve("entry-" + number));
+        }
+        Files.createDirectories(layout.getPendingFile().resolve("an entry whose name is longer than a range file's footer"));
+
+        RangeStore store = new RangeStore(new Disk(), directory, null, 0, _ -> {});
+
+        assertThat(store.getCatalog().getSeries().getCount()).isZero();
+        assertThat(store.readPending()).isNull();
+    }
+
     private static List<Custody> createStatements(long firstNumber, long endNumber) {
         return LongStream.range(firstNumber, endNumber)
                 .mapToObj(number -> new RangeDescriptor(

@@ -1,5 +1,18 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.storage.Archive;
+import org.junit.jupiter.api.Timeout;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.Callable;
+import java.time.Duration;
+import java.nio.file.NoSuchFileException;
+import java.lang.reflect.Proxy;
+import java.io.UncheckedIOException;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,6 +123,57 @@ class FragmentStoreTest {
     }
 
     @Test
+    void failedReadsOfAFileThatTheStoreDescribesAreNoDamage() {
+        assertInventoryFails(Set.of("readRange"), () -> {
+            throw new IOException("access denied");
+        });
+    }
+
+    @Test
+    void aFileThatTheStoreListsAndDoesNotFindIsNotAbsent() {
+        assertInventoryFails(Set.of("describeFile", "readRange"), () -> {
+            throw new NoSuchFileException("no route");
+        });
+    }
+
+    @Test
+    @Timeout(60)
+    void aReadThatGetsNoAnswerTimesOut() {
+        assertInventoryFails(Set.of("readRange"), () -> new SynchronousQueue<>().take());
+    }
+
+    @Test
+    void aLocalQueryWaitsNeitherForTheStoreNorForPeers() {
+        LogHistory history = shard.getNode(0).log.getHistory();
+
+        assertThat(RemoteReads.runLocally(() -> history.getSubtreeRoot(0, 0))).isEmpty();
+        assertThat(RemoteReads.runLocally(() -> history.readBlock(history.getHeight()))).isPresent();
+    }
+
+    @Test
+    void aReadDuringAnOutageOfAllStoresIsUnavailableAndNoGap() throws Exception {
+        LogHistory history = shard.getNode(0).log.getHistory();
+        history.readHeaders(1);
+        for (int member = 0; member < 4; member++) {
+            Files.move(shard.getStoreDirectory(member), directory.resolve("unmounted-" + member));
+        }
+
+        assertUnavailable(() -> history.readBlock(1));
+    }
+
+    @Test
+    void aLocalFileThatDoesNotOpenIsNoDamage() throws Exception {
+        TestNode node = shard.getNode(0);
+        Path file = node.store.getLayout().getRangeFile(0);
+        Files.createSymbolicLink(file, file);
+
+        assertThat(countIntactFiles(1)).isZero();
+        assertThat(node.damageReports).isEmpty();
+        assertThatThrownBy(() -> FragmentInventory.read(node.directory, null, true))
+                .isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
     void aLocalFileStaysWhileItsCopyDoesNotReadBack() throws Exception {
         AtomicBoolean isFaulty = new AtomicBoolean(true);
         shard.disks = (member, root) -> new Disk() {
@@ -151,6 +215,27 @@ class FragmentStoreTest {
         assertThat(SegmentFiles.list(output).getFirst().firstHeight()).isEqualTo(1);
         assertThat(SegmentFiles.list(output).getLast().range().endIndex())
                 .isEqualTo(shard.getCoded().endIndex());
+    }
+
+    /** Lists the fragments of member 0 while its store runs {@code fault} in place of the methods {@code methodNames}. */
+    private void assertInventoryFails(Set<String> methodNames, Callable<Object> fault) {
+        Archive.Opener opener = location -> {
+            Archive intact = new DirectoryArchive(Path.of(location));
+            return (Archive) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {Archive.class},
+                    (_, method, arguments) -> methodNames.contains(method.getName()) ? fault.call() : method.invoke(intact, arguments));
+        };
+        try (FragmentStore store = new FragmentStore(opener, shard.getStoreDirectory(0).toString(), shard.chain.getOrigin(), 0, Duration.ofSeconds(1))) {
+            assertUnavailable(() -> FragmentInventory.read(shard.getDirectory(0), store, true));
+        }
+    }
+
+    private static void assertUnavailable(ThrowingCallable read) {
+        assertThatThrownBy(read)
+                .isInstanceOfSatisfying(
+                        HistoryUnavailableException.class,
+                        e -> assertThat(e.getReason()).isEqualTo(HistoryUnavailableException.Reason.UNAVAILABLE));
     }
 
     private long countIntactFiles(long endNumber) throws Exception {

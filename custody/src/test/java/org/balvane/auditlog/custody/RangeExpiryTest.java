@@ -137,6 +137,20 @@ class RangeExpiryTest {
     }
 
     @Test
+    void nodesThatLackTheHeadersForAnExpiryStillCode() throws Exception {
+        shard.appendBlocks(150);
+        shard.getNode(0).storeBlocks();
+        shard.getNode(1).storeBlocks();
+        shard.wipeNode(2).awaitsBackfill = true;
+        shard.wipeNode(3).awaitsBackfill = true;
+        setSettings(Map.of("retention_millis", 1000L));
+
+        shard.certifyAll();
+
+        assertThat(shard.getCoded().endIndex()).isEqualTo(chain.getState().getHeader().treeSize());
+    }
+
+    @Test
     void fewerThanAQuorumExpireNothing() throws Exception {
         shard.stopNode(2);
         shard.stopNode(3);

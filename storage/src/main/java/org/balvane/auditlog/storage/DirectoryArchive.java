@@ -95,7 +95,8 @@ public final class DirectoryArchive implements Archive {
 
     @Override
     public Bytes readRange(String key, long offset, int length) throws IOException {
-        try (ReadableFile input = ReadableFile.open(root.resolve(key))) {
+        // A bad sector fails the caller's hash, whereas a mount that fails every read is an error.
+        try (ReadableFile input = disk.openZeroFilling(root.resolve(key))) {
             return input.read(offset, length);
         }
     }

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.storage;
 
+import java.io.InterruptedIOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -61,6 +64,19 @@ public class Disk {
             }
         }
         return Bytes.wrap(target, 0, length);
+    }
+
+    /**
+     * Returns whether a failed read of a local file says nothing about the file: it was interrupted, or the file exists and did not open, as
+     * without a free descriptor or a permission. A wrong checksum, an absent file and an error of the device are damage.
+     */
+    public static boolean isOutage(Throwable failure) {
+        return switch (failure) {
+            case NoSuchFileException _, FormatException _ -> false;
+            case FileSystemException e -> !"Input/output error".equals(e.getReason());
+            case ClosedChannelException _, InterruptedIOException _ -> true;
+            default -> failure.getCause() != null && isOutage(failure.getCause());
+        };
     }
 
     /** Lists {@code directory} in name order; a missing directory is empty. */

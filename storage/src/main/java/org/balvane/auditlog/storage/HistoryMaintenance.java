@@ -487,12 +487,18 @@ public final class HistoryMaintenance {
         noteGap();
     }
 
-    void reportDamage(SegmentRange range, String description) {
+    /** Makes a segment that could not be read count as missing until a scrub has judged it. Returns false if it needs none. */
+    boolean requestScrub(SegmentRange range) {
         if (Thread.currentThread().isInterrupted() || suspects.size() >= MAX_SUSPECT_COUNT || isDeletedAsCoded(range)) {
-            return;
+            return false;
         }
         addSuspect(range);
-        if (unreportedSuspects.contains(range.firstHeight())
+        return true;
+    }
+
+    void reportDamage(SegmentRange range, String description) {
+        if (requestScrub(range)
+                && unreportedSuspects.contains(range.firstHeight())
                 && !isBeingCopied(range)
                 && unreportedSuspects.remove(range.firstHeight())) {
             listener.onDamage(description);

@@ -12,7 +12,9 @@ public final class HistoryUnavailableException extends RuntimeException {
         /** An operator archived and pruned it. */
         PRUNED,
         /** It is unreadable and has not been repaired yet. */
-        DAMAGED
+        DAMAGED,
+        /** A store or the operating system has failed the request, which says nothing about the content. */
+        UNAVAILABLE
     }
 
     private final Reason reason;
@@ -20,6 +22,11 @@ public final class HistoryUnavailableException extends RuntimeException {
     public HistoryUnavailableException(Reason reason, String message) {
         super(message);
         this.reason = reason;
+    }
+
+    /** Returns the exception for a local read that failed with {@code cause}. */
+    public static HistoryUnavailableException ofReadFailure(String message, Exception cause) {
+        return new HistoryUnavailableException(Disk.isOutage(cause) ? Reason.UNAVAILABLE : Reason.DAMAGED, message);
     }
 
     public Reason getReason() {

@@ -53,7 +53,7 @@ final class LocalSegments implements SegmentAccess {
         try {
             return catalog.query(() -> findSegment(height)).range();
         } catch (IOException e) {
-            throw new HistoryUnavailableException(Reason.DAMAGED, "cannot list segments: " + e.getMessage());
+            throw HistoryUnavailableException.ofReadFailure("cannot list segments: " + e.getMessage(), e);
         }
     }
 
@@ -74,8 +74,12 @@ final class LocalSegments implements SegmentAccess {
                         range + " are pruned from this node; its archive is " + catalog.readArchiveLocation(range));
             }
             String description = "cannot read the segment of " + range + ": " + e;
-            maintenance.reportDamage(range, description);
-            throw new HistoryUnavailableException(Reason.DAMAGED, description);
+            if (Disk.isOutage(e)) {
+                maintenance.requestScrub(range);
+            } else {
+                maintenance.reportDamage(range, description);
+            }
+            throw HistoryUnavailableException.ofReadFailure(description, e);
         }
     }
 

@@ -162,10 +162,10 @@ final class RunStore {
         } catch (IOException | FormatException e) {
             String description = "cannot read " + file.path() + ": " + e;
             if (!Thread.currentThread().isInterrupted()
-                    && (e instanceof FormatException || !Files.exists(file.path()))) {
+                    && (e instanceof FormatException || Files.notExists(file.path()))) {
                 dropDamagedRun(file, description);
             }
-            throw new HistoryUnavailableException(HistoryUnavailableException.Reason.DAMAGED, description);
+            throw HistoryUnavailableException.ofReadFailure(description, e);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.custody.RemoteReads;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -60,6 +62,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final CeremonyService ceremonies;
     private final PageServer pages;
     private final WorkQueue proofs;
+    /** The proofs that wait for peers or a fragment store, and so must not delay the others. */
+    private final WorkQueue codedProofs;
     private final LookupIndex lookupIndex;
     private final RecordAdmission records;
     private final WarmupMeter warmup = new WarmupMeter();
@@ -82,6 +86,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
                 replica::isCongested,
                 () -> replica.getState().getRanges().coded().endIndex());
         this.proofs = new WorkQueue(host.loop(), host.blockingExecutor(), 1);
+        this.codedProofs = new WorkQueue(host.loop(), host.codedReadExecutor(), ServiceHost.CODED_READ_COUNT / 2);
         this.records = new RecordAdmission(context, host);
         this.ticker = host.loop()
                 .scheduleWithFixedDelay(this::checkTimeouts, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -336,16 +341,15 @@ public final class ClientService implements Acceptor, AutoCloseable {
             long requestId,
             Freshness freshness,
             Function<CertifiedHeader, Response> buildProof) {
-        gate.admit(
-                session,
-                requestId,
-                freshness,
-                0,
-                checkpoint -> proofs.submit(
-                        session,
-                        () -> buildProof.apply(checkpoint),
-                        proof -> session.respond(requestId, proof),
-                        refusal -> session.respond(requestId, refusal)));
+        Consumer<Response> respond = response -> session.respond(requestId, response);
+        gate.admit(session, requestId, freshness, 0, checkpoint -> {
+            Supplier<Response> task = () -> buildProof.apply(checkpoint);
+            proofs.submit(
+                    session,
+                    () -> RemoteReads.runLocally(task),
+                    proof -> proof.ifPresentOrElse(respond, () -> codedProofs.submit(session, task, respond, respond::accept)),
+                    respond::accept);
+        });
     }
 
     private void handOver(ClientSession session, long requestId) {

@@ -177,7 +177,9 @@ final class PageServer {
         reader.building = true;
         holdBytes(reader, (long) maxBytes + MAX_EXCESS_BYTES);
         Request.Read read = request.read();
-        boolean isCoded = read.firstIndex() < codedSize.getAsLong();
+        // The proof of consistency starts at the reader's tree.
+        long knownTreeSize = read.freshness().knownTreeSize();
+        boolean isCoded = read.firstIndex() < codedSize.getAsLong() || (knownTreeSize > 0 && knownTreeSize < codedSize.getAsLong());
         BlockBuffer currentBuffer = isCoded ? new BlockBuffer() : buffer;
         (isCoded ? codedBuilds : builds)
                 .submit(
@@ -188,10 +190,7 @@ final class PageServer {
                                         PageBuilder.buildPage(
                                                 history,
                                                 currentBuffer,
-                                                request.checkpoint(),
-                                                read.freshness().knownTreeSize(),
-                                                read.firstIndex(),
-                                                maxBytes),
+                                                request.checkpoint(), knownTreeSize, read.firstIndex(), maxBytes),
                                         request.member())),
                         frame -> sendPage(session, reader, frame),
                         refusal -> sendPage(session, reader, session.encode(request.requestId(), refusal)));

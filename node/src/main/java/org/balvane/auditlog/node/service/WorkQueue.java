@@ -58,9 +58,11 @@ final class WorkQueue {
             return () -> onRefusal.accept(e.toRefusal());
         } catch (HistoryUnavailableException e) {
             return () -> onRefusal.accept(new Response.Refusal(
-                    e.getReason() == HistoryUnavailableException.Reason.PRUNED
-                            ? RefusalReason.PRUNED
-                            : RefusalReason.HISTORY_MISSING,
+                    switch (e.getReason()) {
+                        case PRUNED -> RefusalReason.PRUNED;
+                        case UNAVAILABLE -> RefusalReason.UNAVAILABLE;
+                        case NOT_COMMITTED, GAP, DAMAGED -> RefusalReason.HISTORY_MISSING;
+                    },
                     String.valueOf(e.getMessage())));
         } catch (RuntimeException e) {
             LOG.error("A client's request failed", e);
