@@ -66,13 +66,37 @@ func hasRetentionEnded(last blockHeader, segments []segmentResult) bool {
 	})
 }
 
-// verifyPolicy verifies that the epoch of the record's signer had no policy, or that a policy allowed the deletion.
-func (e expiry) verifyPolicy(segments []segmentResult) {
-	_, hasPolicy := e.signers.findCutoff(0)
-	require(!hasPolicy || hasRetentionEnded(e.header, segments) || isAllowedInAnyBlock(segments, func(c *configuration, timeMillis int) bool {
+// verifyPolicy verifies that the policies of the signer's epoch and of the log's last epoch allow the deletion, or that a retention has ended.
+// The signer chooses its epoch, so only a quorum's setting in the newest known configuration can exempt it from the second.
+func (e expiry) verifyPolicy(segments []segmentResult, newest *configuration) {
+	if hasRetentionEnded(e.header, segments) {
+		return
+	}
+	var active *configuration
+	var endMillis int
+	for _, result := range segments {
+		for _, header := range result.headers {
+			if active == nil || header.epoch > active.epoch || header.epoch == active.epoch && header.timeMillis > endMillis {
+				active, endMillis = result.chain.getConfiguration(header.epoch), header.timeMillis
+			}
+		}
+	}
+	if active == nil {
+		return
+	}
+	signed := e.signers
+	if signed.epoch > active.epoch {
+		signed = active
+	}
+	_, hasPolicy := signed.findCutoff(0)
+	require(!hasPolicy || isAllowedInAnyBlock(segments, func(c *configuration, timeMillis int) bool {
 		cutoffMillis, _ := c.findCutoff(timeMillis)
-		return c.epoch == e.signers.epoch && e.header.timeMillis < cutoffMillis
-	}), "the retention policy of epoch %d does not allow the expiry up to height %d", e.signers.epoch, e.header.height)
+		return c.epoch == signed.epoch && e.header.timeMillis < cutoffMillis
+	}), "the retention policy of epoch %d does not allow the expiry up to height %d", signed.epoch, e.header.height)
+	cutoffMillis, hasPolicy := active.findCutoff(endMillis)
+	acceptedMillis, isAccepted := newest.findSetting(acceptedExpirySetting)
+	require(!hasPolicy || e.header.timeMillis < cutoffMillis || isAccepted && e.header.timeMillis <= acceptedMillis,
+		"no quorum has confirmed that the expiry up to height %d preceded the retention policy of epoch %d", e.header.height, active.epoch)
 }
 
 // findExpiry returns the lowest record that reaches startHeight, preferring those whose admin key is

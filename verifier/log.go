@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sort"
+	"strings"
 )
 
 // logError is a failure with the first index of the log that is not proved.
@@ -54,10 +55,14 @@ func verifyLog(genesis configurationChain, directory string) (blockHeader, *expi
 		}
 	}
 	var coveredHeight uint64
+	var retentionEnd *expiry
 	for _, result := range segments {
 		if result.startHeight > coveredHeight {
 			if record := findExpiry(records, result.startHeight, newest); record != nil {
 				expired = record
+			}
+			if len(result.headers) > 0 && hasRetentionEnded(result.headers[0], segments) {
+				retentionEnd = &expiry{header: result.headers[0]}
 			}
 		}
 		if count := len(result.headers); count > 0 && result.headers[count-1].height > coveredHeight {
@@ -65,10 +70,10 @@ func verifyLog(genesis configurationChain, directory string) (blockHeader, *expi
 		}
 	}
 	if expired != nil {
-		expired.verifyPolicy(segments)
-	} else if len(segments) > 0 && segments[0].startHeight > 0 && len(segments[0].headers) > 0 &&
-		hasRetentionEnded(segments[0].headers[0], segments) {
-		expired = &expiry{header: segments[0].headers[0]}
+		expired.verifyPolicy(segments, newest)
+	}
+	if retentionEnd != nil && (expired == nil || retentionEnd.header.height > expired.header.height) {
+		expired = retentionEnd
 	}
 	var base blockHeader
 	if expired != nil {
@@ -125,6 +130,10 @@ func listFiles(path string) (files []string) {
 	}
 	requireNoError(err)
 	for _, entry := range entries {
+		// File servers show deleted files under names like .snapshot, ~snapshot and #recycle.
+		if entry.IsDir() && strings.ContainsAny(entry.Name()[:1], ".~#@$") {
+			continue
+		}
 		files = append(files, listFiles(filepath.Join(path, entry.Name()))...)
 	}
 	return files

@@ -5,6 +5,7 @@ const (
 	fullCopySetting        = "full_copy_period_millis"
 	minimumFullCopyMillis  = 1000
 	retentionSetting       = "retention_millis"
+	acceptedExpirySetting  = "accepted_expiry_millis"
 	holdSettingPrefix      = "hold_"
 )
 

@@ -12,7 +12,7 @@ import org.balvane.auditlog.storage.Archive;
 public final class FragmentTransfer {
     private FragmentTransfer() {}
 
-    /** Copies the files of {@code origin} that {@code target} lacks or has with another length. Returns how many {@code source} has. */
+    /** Copies the files of {@code origin} that {@code target} lacks, or has damaged or with another length. Returns how many {@code source} has. */
     public static long copyFragments(Archive source, Archive target, Origin origin) throws IOException {
         String prefix = CodedDirectory.getStorePrefix(origin);
         String parent = prefix.substring(0, prefix.lastIndexOf('/') + 1);
@@ -24,7 +24,7 @@ public final class FragmentTransfer {
         for (Archive.StoredFile file : source.listFiles(parent)) {
             if (keyPattern.matcher(file.key()).matches()) {
                 fileCount++;
-                if (sizesByKey.getOrDefault(file.key(), -1L) != file.size()) {
+                if (sizesByKey.getOrDefault(file.key(), -1L) != file.size() || !target.useFile(file.key(), CodedDirectory::isIntactFile)) {
                     source.useFile(file.key(), path -> {
                         target.replaceFile(file.key(), path);
                         return path;

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.archive;
 
+import org.balvane.auditlog.custody.SegmentRebuilder;
+import java.util.Comparator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -161,15 +163,18 @@ public final class ShardTransfer {
      * @param expiry excuses the gaps that it covers
      */
     public List<SegmentRange> printVerdict(
-            String verb, SegmentRange expected, @Nullable Expiry expiry, PrintWriter output) {
+            String verb, SegmentRange expected, @Nullable Expiry expiry, PrintWriter output) throws IOException, VerificationException {
         if (expiry != null && expiry.getRange().findGaps(verifiedRanges).isEmpty()) {
             return printVerdict(verb, expected, null, output);
         }
         SegmentRange expired = expiry == null ? SegmentRange.EMPTY : expiry.getRange();
-        SegmentRange whole = new SegmentRange(
-                        expired.lastHeight() + 1, expired.lastHeight(), expired.endIndex(), expired.endIndex())
-                .extendTo(List.of(expected))
-                .extendTo(listing.listSegments());
+        SegmentRange whole = extendAfter(expired, expected);
+        String expiryText = expiry == null ? null : expiry.toString();
+        SegmentRange retentionGap = findLastExpiredGap(whole.findGaps(verifiedRanges));
+        if (retentionGap != null) {
+            whole = extendAfter(retentionGap, expected);
+            expiryText = "the earlier entries have expired under the retention policy";
+        }
         List<SegmentRange> gaps = whole.findGaps(verifiedRanges);
         String verdict;
         if (!gaps.isEmpty()) {
@@ -178,12 +183,12 @@ public final class ShardTransfer {
         } else if (!failures.isEmpty()) {
             verdict = "is not confirmed: " + failures.size() + " segments failed";
         } else {
-            String entries = expiry == null
+            String entries = expiryText == null
                     ? "every entry before index " + whole.endIndex()
                     : "every entry from index " + whole.firstIndex() + " to before index " + whole.endIndex();
             verdict = (unreadRanges.isEmpty() ? "holds " : "has a segment for ")
                     + entries
-                    + (expiry == null ? "" : "; " + expiry);
+                    + (expiryText == null ? "" : "; " + expiryText);
         }
         output.println(
                 "shard " + shard + ": " + verb + " " + copiedCount + " segments; " + target + " " + verdict
@@ -192,6 +197,32 @@ public final class ShardTransfer {
                                 : "; this run cannot confirm " + unreadRanges.size()
                                         + " segments, which earlier runs verified and it did not read; 'auditlog audit' reads all"));
         return gaps;
+    }
+
+    private SegmentRange extendAfter(SegmentRange expired, SegmentRange expected) {
+        return new SegmentRange(expired.lastHeight() + 1, expired.lastHeight(), expired.endIndex(), expired.endIndex())
+                .extendTo(List.of(expected))
+                .extendTo(listing.listSegments());
+    }
+
+    /** Returns the last of {@code gaps} that no node can fill, since the newest verified segment shows its coded ranges as expired, or null. */
+    private @Nullable SegmentRange findLastExpiredGap(List<SegmentRange> gaps) throws IOException, VerificationException {
+        SegmentRange newest = verifiedRanges.stream()
+                .max(Comparator.comparingLong(SegmentRange::lastHeight))
+                .orElse(null);
+        if (gaps.isEmpty() || newest == null) {
+            return null;
+        }
+        long expiredHeight;
+        try {
+            expiredHeight = target.readEndState(shard, newest).getRanges().expired().lastHeight();
+        } catch (ColdStorageException _) {
+            return null;
+        }
+        return gaps.reversed().stream()
+                .filter(gap -> expiredHeight > 0 && gap.lastHeight() <= expiredHeight + SegmentRebuilder.MAX_START_DISTANCE)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns a {@link VerificationException} for each invalid segment, and an {@link IOException} for each that could not be read. */

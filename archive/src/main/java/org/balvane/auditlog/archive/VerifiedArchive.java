@@ -1,5 +1,7 @@
 package org.balvane.auditlog.archive;
 
+import java.nio.file.NoSuchFileException;
+import org.balvane.auditlog.ledger.LedgerState;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -76,6 +78,13 @@ public final class VerifiedArchive implements Closeable {
 
     public ArchiveListing readListing(int shard) throws IOException {
         return ArchiveListing.read(archive, shard);
+    }
+
+    /** Returns the verified state after the segment of {@code range}. */
+    public LedgerState readEndState(int shard, SegmentRange range) throws IOException, VerificationException {
+        String key = Archive.getKey(shard, range);
+        return archive.useFile(key, path -> Optional.ofNullable(Audit.readEndState(genesis, SegmentFile.ofSealed(path, range))))
+                .orElseThrow(() -> new NoSuchFileException(key + " in " + archive));
     }
 
     public Archive getStore() {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.custody.SegmentRebuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +53,8 @@ public final class Audit implements Closeable {
     private final EquivocationSearch equivocations = new EquivocationSearch();
     private ConfigurationChain chain;
     private @Nullable PeriodSelection selection;
+    private final Set<Integer> shardsWithOnlyFragments = new HashSet<>();
+    private boolean hasVanishedSegment;
     private long anchorCount;
     private long receiptCount;
     private boolean receiptsInLog = true;
@@ -58,6 +62,11 @@ public final class Audit implements Closeable {
     /** Turns the fragments in data directories into segments. */
     public interface Rebuilder {
         List<SegmentFile> rebuildSegments(List<Path> dataDirectories) throws IOException;
+
+        /** Returns how far {@link #rebuildSegments} came in {@code shard}, or null if it rebuilt no range. */
+        default SegmentRebuilder.@Nullable Replay findReplay(int shard) {
+            return null;
+        }
     }
 
     private Audit(ConfigurationChain genesis, AuditOptions options) throws IOException {
@@ -91,12 +100,13 @@ public final class Audit implements Closeable {
                 current = audit.addInventory(genesis, inventory, onProgress);
                 audit.addSegments(genesis, rebuilder.rebuildSegments(current.listFragmentDirectories()), _ -> {});
             } else {
-                audit.addPeriod(genesis, inventory, options.period(), rebuilder, onProgress);
+                current = audit.addPeriod(genesis, inventory, options.period(), rebuilder, onProgress);
             }
             for (Map.Entry<SegmentFile, ShardAudit> valid : audit.shardsByFile.entrySet()) {
                 valid.getValue().addPrunedHeight(current.getPrunedHeight(valid.getKey()));
             }
-            audit.addCodedDirectories(current.listFragmentDirectories());
+            audit.addCodedDirectories(current.listFragmentDirectories(), inventory, rebuilder);
+            audit.shards.values().forEach(shard -> shard.getRetentionCheck().setConfigurations(audit.chain));
             audit.addExpiryRecords(current.getExpiryRecords());
             audit.addRetainedHeaders(inventory);
             audit.checkAnchors();
@@ -165,6 +175,18 @@ public final class Audit implements Closeable {
         };
     }
 
+    /** Returns the verified state at the end of a node's log, or null if it has no segment. */
+    public static @Nullable LedgerState readNodeState(ConfigurationChain genesis, Path dataDirectory)
+            throws IOException, VerificationException {
+        for (SegmentFile file : SegmentFiles.list(dataDirectory).reversed()) {
+            LedgerState state = readEndState(genesis, file);
+            if (state != null) {
+                return state;
+            }
+        }
+        return null;
+    }
+
     @Override
     public void close() throws IOException {
         try (anchorRows) {
@@ -196,7 +218,8 @@ public final class Audit implements Closeable {
         return current;
     }
 
-    private void addPeriod(
+    /** Like {@link #addInventory}, for the segments of {@code period}. */
+    private SegmentInventory addPeriod(
             ConfigurationChain genesis,
             SegmentInventory inventory,
             AuditPeriod period,
@@ -212,17 +235,55 @@ public final class Audit implements Closeable {
                 inventory.getByteCount()
                         - selected.stream().mapToLong(SegmentFile::syncedLength).sum()));
         addSegments(genesis, selected, onProgress);
+        SegmentInventory current = inventory;
+        Set<Path> listedPaths = new HashSet<>();
+        while (hasVanishedSegment) {
+            hasVanishedSegment = false;
+            files.forEach(file -> listedPaths.add(file.path()));
+            current = current.scanAgain();
+            List<SegmentFile> added = current.getFiles().stream()
+                    .filter(file -> !listedPaths.contains(file.path()))
+                    .toList();
+            files.addAll(added);
+            addSegments(
+                    genesis,
+                    new PeriodSelection(files, period).getFiles().stream().filter(Set.copyOf(added)::contains).toList(),
+                    _ -> {});
+        }
+        if (!options.receiptFiles().isEmpty() || shards.values().stream().anyMatch(ShardAudit::hasGapInPeriod)) {
+            addLaterEpochs(genesis, selection);
+        }
+        return current;
     }
 
-    private void addCodedDirectories(List<Path> directories) throws IOException {
+    /** Deletions are judged at the end of the log, and receipts may be of its last epoch, whatever the period. */
+    private void addLaterEpochs(ConfigurationChain genesis, PeriodSelection selected) throws IOException {
+        for (SegmentFile file : selected.listLaterEpochEnds()) {
+            // A fault after the period is a finding of its own period.
+            if (SegmentVerifier.verify(genesis, file, false) instanceof SegmentResult.Valid valid) {
+                try {
+                    chain = chain.extendAll(valid.end().getConfigurations().getSuccessors());
+                    Optional.ofNullable(shards.get(valid.start().origin().shard())).ifPresent(shard -> shard.addTimes(valid));
+                } catch (VerificationException e) {
+                    warnings.add(file.path() + ", which follows the period, was ignored: " + e.getMessage());
+                }
+            }
+        }
+    }
+
+    /** {@code first} is the inventory from before the verification of any segment. */
+    private void addCodedDirectories(List<Path> directories, SegmentInventory first, Rebuilder rebuilder) throws IOException {
         for (Path path : directories) {
             CodedDirectory directory = new CodedDirectory(path);
             int shard = directory.exists() ? directory.findShard(chain) : -1;
             if (shard >= 0 && shards.containsKey(shard)) {
-                CodedDirectory.Verdict verdict = directory.verifyHeaders(
+                List<CodedDirectory.Verdict> verdicts = directory.verifyHeaders(
                         chain, shard, Objects.requireNonNullElse(options.period(), LogPeriod.ALL));
-                getShard(shard).addCodedHeight(verdict.start(), verdict.height());
-                Optional.ofNullable(verdict.problem()).ifPresent(warnings::add);
+                getShard(shard).addCodedRuns(verdicts, first.getClaimedCodedHeight(path));
+                getShard(shard).setReplay(rebuilder.findReplay(shard));
+                verdicts.stream().map(CodedDirectory.Verdict::problem).filter(Objects::nonNull).forEach(warnings::add);
+            } else if (shard >= 0 && first.getClaimedCodedHeight(path) > 0) {
+                shardsWithOnlyFragments.add(shard);
             }
         }
     }
@@ -249,7 +310,7 @@ public final class Audit implements Closeable {
                         shardsByFile.put(file, getShard(valid.start().origin().shard()));
                         addValid(file, valid);
                     }
-                    case SegmentResult.Vanished _ -> {}
+                    case SegmentResult.Vanished _ -> hasVanishedSegment = true;
                     case SegmentResult.Invalid(Finding finding) -> {
                         if (finding.shard() == null) {
                             findings.add(finding);
@@ -374,8 +435,8 @@ public final class Audit implements Closeable {
                 reports.add(audit.createReport(shardFindings.isEmpty(), chain));
                 evidence.addAll(audit.getEvidence());
                 addWarnings(reports.getLast(), audit);
-            } else if (options.wholeCluster()) {
-                findings.add(
+            } else if (options.wholeCluster() || shardsWithOnlyFragments.contains(shard)) {
+ findings.add(
                         new Finding(Finding.Kind.MISSING_SHARD, shard, 1, 0, "no segment of this shard was found"));
             }
         }
@@ -418,13 +479,7 @@ public final class Audit implements Closeable {
         if (expiry != null && !expiry.isSignerCurrent(chain)) {
             warnings.add("shard " + report.shard() + ": " + expiry.describeRetiredSigner());
         }
-        if (expiry != null
-                && audit.createRetentionCheck().findViolation(expiry) == null
-                && audit.createRetentionCheck().restsOnEarlierEpoch(expiry)) {
-            warnings.add("shard " + report.shard() + ": the current retention policy would forbid the expiry by "
-                    + expiry.signer().name() + ", and only that member's word places it in the earlier epoch "
-                    + expiry.signerEpoch());
-        }
+        audit.describeReplayedTail().ifPresent(warnings::add);
         long uncheckedCount = audit.getUncheckedCount();
         if (uncheckedCount > 0) {
             warnings.add("shard " + report.shard() + ": " + uncheckedCount

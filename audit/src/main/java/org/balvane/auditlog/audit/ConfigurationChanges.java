@@ -1,5 +1,6 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.storage.Expiry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -102,6 +103,7 @@ public final class ConfigurationChanges {
             case HistoryPolicy.FULL_COPY_SETTING -> "; nodes code older history and delete its full copies";
             case RetentionPolicy.RETENTION_SETTING ->
                 "; nodes delete coded history for good after " + formatDuration(Duration.ofMillis(value));
+            case Expiry.ACCEPTED_SETTING -> "; audits accept members' expiries from earlier epochs up to log time " + Instant.ofEpochMilli(value);
             default ->
                 name.startsWith(RetentionPolicy.HOLD_SETTING_PREFIX)
                         ? "; nothing saved from " + Instant.ofEpochMilli(value) + " on is deleted"

@@ -41,6 +41,8 @@ public record Finding(
         INVALID_EXPIRY,
         /** A member's expiry record covers entries that the retention policy keeps. */
         FORBIDDEN_DELETION,
+        /** The current policy keeps the entries of a member's expiry record, and nothing shows that the record preceded it. */
+        UNCONFIRMED_EXPIRY,
         MISSING_SHARD,
         /** Two certified checkpoints cannot lie on one chain. */
         CONFLICTING_CHECKPOINTS,

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.format.Handover;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +26,8 @@ final class PeriodSelection {
 
     private final List<SegmentFile> files = new ArrayList<>();
     private final Map<Integer, Long> laterSizes = new HashMap<>();
+    /** By shard and by the epoch of its first block, the last segment after the period. */
+    private final Map<List<Integer>, SegmentFile> laterEpochEnds = new HashMap<>();
 
     PeriodSelection(List<SegmentFile> allFiles, AuditPeriod period) {
         List<Candidate> candidates;
@@ -39,6 +44,9 @@ final class PeriodSelection {
             SegmentFile file = candidate.file();
             if (candidate.start() != null && period.isAfterEnd(candidate.start())) {
                 laterSizes.merge(candidate.shard(), candidate.start().treeSize(), Math::min);
+                int epoch = candidate.start().epoch() + (candidate.start().handover() == Handover.CONFIGURATION ? 1 : 0);
+                laterEpochEnds.merge(
+                        List.of(candidate.shard(), epoch), file, BinaryOperator.maxBy(Comparator.comparingLong(SegmentFile::firstHeight)));
             } else if (file.range() == null
                     || file.range().lastHeight() > startHeights.getOrDefault(candidate.shard(), 0L)) {
                 files.add(file);
@@ -48,6 +56,11 @@ final class PeriodSelection {
 
     List<SegmentFile> getFiles() {
         return files;
+    }
+
+    /** Lists the segments after the period in which an epoch or the log ends. */
+    List<SegmentFile> listLaterEpochEnds() {
+        return List.copyOf(laterEpochEnds.values());
     }
 
     /** Returns the first index of the first segment after the period, or null if there is none. */

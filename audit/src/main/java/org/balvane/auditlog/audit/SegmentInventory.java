@@ -27,6 +27,7 @@ public final class SegmentInventory {
     private final List<Path> dataDirectories = new ArrayList<>();
     private final List<Path> storeDirectories = new ArrayList<>();
     private final Map<Path, Long> prunedHeightsByDirectory = new HashMap<>();
+    private final Map<Path, Long> claimedHeightsByDirectory = new HashMap<>();
     private final List<Path> expiryRecords = new ArrayList<>();
     private long byteCount;
 
@@ -74,6 +75,11 @@ public final class SegmentInventory {
                 .toList();
     }
 
+    /** Returns where the coded ranges of {@code directory} ended before its segments were listed. A running node adds later ones. */
+    long getClaimedCodedHeight(Path directory) {
+        return claimedHeightsByDirectory.getOrDefault(directory, 0L);
+    }
+
     /** Returns the greatest height that a prune marker names in the data directory of {@code file}. Markers are not signed. */
     long getPrunedHeight(SegmentFile file) {
         return prunedHeightsByDirectory.entrySet().stream()
@@ -90,16 +96,19 @@ public final class SegmentInventory {
         Set<Path> nodeDirectories = new HashSet<>();
         new ChangingTreeVisitor() {
             @Override
-            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
-                    throws IOException {
+            protected boolean enterDirectory(Path directory) throws IOException {
                 if (nodeDirectories.contains(directory)) {
-                    return FileVisitResult.SKIP_SUBTREE;
+                    return false;
                 }
-                if (!SegmentFiles.isDataDirectory(directory)) {
-                    if (new CodedDirectory(directory).isOfStore()) {
-                        storeDirectories.add(directory);
-                    }
-                    return FileVisitResult.CONTINUE;
+                CodedDirectory coded = new CodedDirectory(directory);
+                boolean isDataDirectory = SegmentFiles.isDataDirectory(directory);
+                if (!isDataDirectory && !coded.isOfStore()) {
+                    return true;
+                }
+                claimedHeightsByDirectory.put(directory, coded.exists() ? coded.findClaimedHeight() : 0);
+                if (!isDataDirectory) {
+                    storeDirectories.add(directory);
+                    return true;
                 }
                 dataDirectories.add(directory);
                 addFiles(directory);
@@ -109,7 +118,7 @@ public final class SegmentInventory {
                 // One file's name makes a directory a data directory, so that must not hide the segments in the rest of
                 // it.
                 nodeDirectories.addAll(SegmentFiles.listNodeDirectories(directory));
-                return FileVisitResult.CONTINUE;
+ return true;
             }
 
             @Override

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.custody.SegmentRebuilder;
+import org.balvane.auditlog.custody.CodedDirectory;
+import java.util.stream.Stream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -53,12 +56,18 @@ final class ShardAudit implements Closeable {
     /** The log times of the last windows up to {@link #until}. */
     private final NavigableSet<Long> lastWindowTimes = new TreeSet<>();
 
+    private final RetentionCheck retention;
     private LedgerState newest;
+    /** The last verified header of a coded range that existed when the segments were listed, or null. */
+    private @Nullable BlockHeader codedEnd;
+
+    private long requiredHeight;
+    private SegmentRebuilder.@Nullable Replay replay;
     private long segmentCount;
     private long prunedHeight;
 
-    /** The last height of each run of coded blocks whose signed headers verify, by the height before its first. */
-    private final NavigableMap<Long, Long> codedHeights = new TreeMap<>();
+    /** The runs of coded blocks whose signed headers verify. */
+    private final List<CodedDirectory.Verdict> codedRuns = new ArrayList<>();
 
     private @Nullable Fork firstFork;
     private @Nullable Claim firstConflict;
@@ -77,6 +86,8 @@ final class ShardAudit implements Closeable {
         this.shard = shard;
         this.until = until;
         newest = LedgerState.createGenesis(genesis, shard);
+        retention = new RetentionCheck(genesis);
+        retention.addHeader(newest.getHeader());
     }
 
     /** Has the gaps up to {@code height} reported as pruned. */
@@ -84,16 +95,63 @@ final class ShardAudit implements Closeable {
         prunedHeight = Math.max(prunedHeight, height);
     }
 
-    /** Has the gaps from {@code start} to {@code height}, whose signed headers verify, reported as coded. */
-    void addCodedHeight(BlockHeader start, long height) {
-        boolean isLogStart = start.height() == 0
-                || (bounds != null && bounds.isBeforeStart(start))
-                || createRetentionCheck().hasExpired(start.summary().timeMillis());
-        codedHeights.merge(isLogStart ? 0 : start.height(), height, Math::max);
+    /**
+     * Has the gaps in the runs of {@code verdicts} reported as coded, and requires the log to reach their end.
+     *
+     * @param maxHeight later ranges were coded after the segments were listed
+     */
+    void addCodedRuns(List<CodedDirectory.Verdict> verdicts, long maxHeight) {
+        for (CodedDirectory.Verdict verdict : verdicts) {
+            codedRuns.add(verdict);
+            Stream.concat(Stream.of(verdict.start(), verdict.end()), verdict.epochEnds().stream()).forEach(retention::addHeader);
+            long height = Math.min(verdict.end().height(), maxHeight);
+            if (height > Math.max(requiredHeight, verdict.start().height())) {
+                requiredHeight = height;
+                codedEnd = verdict.end();
+            }
+        }
+    }
+
+    void setReplay(SegmentRebuilder.@Nullable Replay rebuilt) {
+        replay = rebuilt;
+    }
+
+    
+
+    /** Returns the coded entries after the last segment, or null if there is none in the audited period. */
+    private Coverage.@Nullable Span findCodedTail() {
+        BlockHeader tail = newest.getHeader();
+        return codedEnd == null
+                        || requiredHeight <= tail.height()
+                        || codedEnd.treeSize() <= tail.treeSize()
+                        || !Instant.ofEpochMilli(tail.summary().timeMillis()).isBefore(until)
+                ? null
+                : new Coverage.Span(Coverage.Position.of(tail), Coverage.Position.of(codedEnd));
+    }
+
+    /** No segment can end after the last stored checkpoint, so it suffices that the later blocks were rebuilt and match their headers. */
+    private boolean isCodedTailReplayed() {
+        return replay != null
+                && replay.firstHeight() <= newest.getHeader().height() + 1
+                && replay.lastHeight() >= requiredHeight;
+    }
+
+    Optional<String> describeReplayedTail() {
+        return Optional.ofNullable(findCodedTail())
+                .filter(_ -> isCodedTailReplayed())
+                .map(tail -> "shard " + shard + ": the " + (tail.end().size() - tail.start().size()) + " entries from index "
+                        + tail.start().size()
+                        + " match their signed headers, but follow the last stored checkpoint, so no segment holds them and their producers' signatures were not verified");
     }
 
     /** Returns the height up to which the blocks after {@code height} are coded, in one directory or several. */
     private long findCodedEnd(long height) {
+        NavigableMap<Long, Long> codedHeights = new TreeMap<>();
+        for (CodedDirectory.Verdict run : codedRuns) {
+            BlockHeader start = run.start();
+            boolean isLogStart = (bounds != null && bounds.isBeforeStart(start)) || retention.hasExpired(start.summary().timeMillis());
+            codedHeights.merge(isLogStart ? 0 : start.height(), run.end().height(), Math::max);
+        }
         long endHeight = height;
         for (Map.Entry<Long, Long> run : codedHeights.entrySet()) {
             endHeight = run.getKey() <= endHeight ? Math.max(endHeight, run.getValue()) : endHeight;
@@ -101,16 +159,24 @@ final class ShardAudit implements Closeable {
         return endHeight;
     }
 
-    RetentionCheck createRetentionCheck() {
-        return new RetentionCheck(
-                newest.getConfigurations(),
-                history.getActivations(),
-                newest.getHeader().summary().timeMillis());
+    RetentionCheck getRetentionCheck() {
+        return retention;
+    }
+
+    /** Takes the epochs and log times of a valid segment, which may lie after the audited period. */
+    void addTimes(SegmentResult.Valid segment) {
+        retention.addHeader(segment.start());
+        retention.addHeader(segment.end().getHeader());
+        segment.history().getActivations().forEach(activation -> retention.addActivation(activation.epoch(), activation.timeMillis()));
+    }
+
+    boolean hasGapInPeriod() {
+        return hasGapIn(getStartHeight() + 1, Long.MAX_VALUE);
     }
 
     /** Returns the end of the last gap whose retention has ended, or null. */
     private Coverage.@Nullable Position findRetentionEnd() {
-        RetentionCheck retention = createRetentionCheck();
+        
         return coverage.findGaps().reversed().stream()
                 .map(Coverage.Span::end)
                 .filter(end -> end.height() > getStartHeight() && retention.hasExpired(end.timeMillis()))
@@ -191,6 +257,7 @@ final class ShardAudit implements Closeable {
             bounds.addSegment(segment.start(), segment.end().getHeader());
         }
         history.merge(segment.history());
+ addTimes(segment);
         uncommitted.addAll(segment.uncommitted());
         for (long timeMillis : segment.windowTimes()) {
             if (!Instant.ofEpochMilli(timeMillis).isAfter(until)
@@ -297,14 +364,22 @@ final class ShardAudit implements Closeable {
     List<Finding> collectFindings(ConfigurationChain chain) throws IOException, VerificationException {
         List<Finding> findings = new ArrayList<>(invalidSegments);
         Expiry expiry = findExpiry(chain);
-        String violation = expiry == null || expiry.header().height() <= getStartHeight()
-                ? null
-                : createRetentionCheck().findViolation(expiry);
-        if (violation != null) {
-            findings.add(new Finding(Finding.Kind.FORBIDDEN_DELETION, shard, 1, 0, violation));
+        if (expiry != null && expiry.header().height() > getStartHeight()) {
+            String violation = retention.findViolation(expiry);
+            String doubt = retention.findUnconfirmedEpoch(expiry);
+            if (violation != null) {
+                findings.add(new Finding(Finding.Kind.FORBIDDEN_DELETION, shard, 1, 0, violation));
+            } else if (doubt != null) {
+                findings.add(new Finding(Finding.Kind.UNCONFIRMED_EXPIRY, shard, 1, 0, doubt));
+            }
         }
         long expiredHeight = findExpiredHeight(expiry);
-        for (Coverage.Span gap : coverage.findGaps()) {
+        List<Coverage.Span> gaps = new ArrayList<>(coverage.findGaps());
+        Coverage.Span codedTail = findCodedTail();
+        if (codedTail != null && !isCodedTailReplayed()) {
+            gaps.add(codedTail);
+        }
+        for (Coverage.Span gap : gaps) {
             if (gap.end().height() > expiredHeight
                     && gap.end().height() > getStartHeight()
                     && !hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
@@ -361,12 +436,14 @@ final class ShardAudit implements Closeable {
     ShardReport createReport(boolean complete, ConfigurationChain chain) {
         Expiry expiry = findExpiry(chain);
         BlockHeader header = newest.getHeader();
-        List<Member> members = newest.getConfigurations().getNewest().members();
+ Coverage.Span codedTail = findCodedTail();
+ List<Member> members = newest.getConfigurations().getNewest().members();
         return new ShardReport(
                 shard,
                 coverage.getFirstIndex(
                         Math.max(Math.max(prunedHeight, getStartHeight()), findCodedEnd(findExpiredHeight(expiry)))),
                 header.treeSize(),
+                codedTail == null ? 0 : codedTail.end().size() - header.treeSize(),
                 header.summary().treeRoot().toBytes().toBase64(),
                 header.height(),
                 header.epoch(),

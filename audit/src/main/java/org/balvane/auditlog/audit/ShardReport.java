@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One shard as of its newest verified checkpoint.
  *
  * @param firstIndex the first entry that a verified segment holds
+ * @param codedTailSize the entries after {@code size} whose signed headers a coded range holds, and no segment
  * @param root the tree root in base64, as in a checkpoint
  * @param checkpointHash the SHA-256 of the encoded checkpoint at {@code height}, in hex
  * @param sinceHash in an audit of a period, the {@code checkpointHash} that an audit of the previous period must have
@@ -22,6 +23,7 @@ public record ShardReport(
         int shard,
         long firstIndex,
         long size,
+ long codedTailSize,
         String root,
         long height,
         int epoch,

@@ -72,6 +72,31 @@ class PeriodAuditTest {
     }
 
     @Test
+    void acceptsAReceiptOfAnEpochAfterThePeriod() throws Exception {
+        chain.appendRecords(List.of(chain.signSettings(Map.of("range_bytes", 1L))));
+        chain.appendEntries(10, 300);
+        log = TestLogs.writeLog(directory.resolve("longer"), chain);
+        Path receipts = TestLogs.writeReceipts(
+                directory.resolve("receipts"), TestLogs.createReceipts(chain), chain.getState().getConfigurations());
+
+        assertThat(runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT), receipts).findings()).isEmpty();
+    }
+
+    @Test
+    void findsASegmentThatMovesToAnArchiveDuringTheAudit() throws Exception {
+        Path archive = Files.createDirectory(directory.resolve("archive"));
+        SegmentInventory inventory = SegmentInventory.scan(List.of(directory));
+        Path moved = findSegment(45).path();
+        Files.move(moved, archive.resolve(moved.getFileName()));
+        AuditPeriod period = createPeriod(FIRST_HEIGHT, END_HEIGHT);
+
+        AuditReport report = Audit.run(
+                cluster.chain, inventory, new AuditOptions(List.of(), true, period.until(), false, false, period), _ -> {});
+
+        assertThat(report.findings()).isEmpty();
+    }
+
+    @Test
     void findsAnAlteredEntry() throws Exception {
         long height = chain.getBlock(45).payload().bundles().isEmpty() ? 46 : 45;
         SegmentEditor.editEntries(

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli;
 
+import org.balvane.auditlog.storage.Expiry;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,12 @@ public final class PolicyOptions {
     @Option(names = "--release-hold", paramLabel = "NAME", description = "Remove a legal hold. Repeatable.")
     private List<String> releasedHolds = List.of();
 
+    @Option(
+            names = "--accept-expiry",
+            paramLabel = "TIME",
+            description = "Confirm that members had expired the entries up to this log time before the retention or hold that keeps them.")
+    private @Nullable Instant acceptedExpiry;
+
     /** Returns {@code extension} with the given options applied. */
     public ConfigurationExtension applyTo(ConfigurationExtension extension) {
         SortedMap<String, Long> settings = new TreeMap<>(extension.settings());
@@ -66,6 +73,12 @@ public final class PolicyOptions {
                         + "', which may mean minutes or months; expected s, h, d or y, such as 183d");
             }
             settings.put(RetentionPolicy.RETENTION_SETTING, parseMillis("--retention", retention));
+        }
+        if (acceptedExpiry != null) {
+            if (acceptedExpiry.isAfter(Instant.now()) || acceptedExpiry.isBefore(Instant.EPOCH)) {
+                throw new FormatException("--accept-expiry is " + acceptedExpiry + "; expected a time from 1970 until now");
+            }
+            settings.put(Expiry.ACCEPTED_SETTING, acceptedExpiry.toEpochMilli());
         }
         for (String name : releasedHolds) {
             if (settings.remove(RetentionPolicy.HOLD_SETTING_PREFIX + name) == null) {

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.format.UnknownEpochException;
+import org.balvane.auditlog.format.Handover;
+import java.util.List;
+import java.util.ArrayList;
 import org.balvane.auditlog.storage.Disk;
 import java.io.UncheckedIOException;
 import java.io.IOException;
@@ -24,9 +28,13 @@ import org.jspecify.annotations.Nullable;
 public record CodedDirectory(Path path) {
     private static final Pattern STORE_NAME = Pattern.compile("[0-9a-f]{16}-([0-9]{1,4})-[0-9]{1,3}");
 
-    /** The signed headers after {@code start} verify up to {@code height}, as do the fragments. {@code problem} says why no later ones do. */
-    public record Verdict(
-            BlockHeader start, long height, @Nullable String problem) {}
+    /**
+     * The signed headers after {@code start} verify up to {@code end}, as do the fragments.
+     *
+     * @param epochEnds those of the headers that end an epoch
+     * @param problem why the next range does not verify, or null if it is the end of the directory or the period
+     */
+    public record Verdict(BlockHeader start, BlockHeader end, List<BlockHeader> epochEnds, @Nullable String problem) {}
 
     /** Returns the prefix of the keys of a shard's range files in a fragment store. It does not end in a slash. */
     public static String getStorePrefix(Origin origin) {
@@ -58,39 +66,71 @@ public record CodedDirectory(Path path) {
         }
     }
 
-    /** Verifies what one member can verify alone of {@code period}, which excludes the content of the entries. */
-    public Verdict verifyHeaders(ConfigurationChain chain, int shard, LogPeriod period) throws IOException {
-        BlockHeader start = LedgerState.createGenesis(chain, shard).getHeader();
-        BlockHeader last = start;
+    /**
+     * Verifies what one member can verify alone of {@code period}, which excludes the content of the entries. Returns a verdict for each run
+     * of consecutive intact files, which is empty if a damaged one is the first.
+     */
+    public List<Verdict> verifyHeaders(ConfigurationChain chain, int shard, LogPeriod period) throws IOException {
+        BlockHeader genesis = LedgerState.createGenesis(chain, shard).getHeader();
+        List<Verdict> verdicts = new ArrayList<>();
         long firstNumber = PeriodSearch.findFirstNumber(
                 findFirstNumber(),
                 period,
                 number -> Stream.ofNullable(findRangeFile(number)).toList());
-        for (long number = firstNumber; !period.isAfterEnd(last); number++) {
-            Path filePath = getLayout().getRangeFile(number);
-            try {
-                RangeFile file = RangeFile.readBack(new RangeLocation.Local(filePath), _ -> {});
-                BlockHeader parent =
-                        last.height() == 0 && file.getCustody().range().firstHeight() > 1
-                                ? file.readHeaders().parent()
-                                : last;
-                if (!parent.origin().equals(start.origin())) {
-                    throw new VerificationException("it is of " + parent.origin());
+        for (long number = firstNumber; number >= 0; ) {
+            BlockHeader start = genesis;
+            BlockHeader last = genesis;
+            List<BlockHeader> epochEnds = new ArrayList<>();
+            String problem = null;
+            for (; !period.isAfterEnd(last); number++) {
+                Path filePath = getLayout().getRangeFile(number);
+                try {
+                    RangeFile file = RangeFile.readBack(new RangeLocation.Local(filePath), _ -> {});
+                    BlockHeader parent =
+                            last.height() == 0 && file.getCustody().range().firstHeight() > 1
+                                    ? file.readHeaders().parent()
+                                    : last;
+                    if (!parent.origin().equals(genesis.origin())) {
+                        throw new VerificationException("it is of " + parent.origin());
+                    }
+                    List<BlockHeader> headers = verifyHeaders(file, parent, chain).listHeaders();
+                    headers.stream().filter(header -> header.handover() == Handover.CONFIGURATION).forEach(epochEnds::add);
+                    start = last.height() == 0 ? parent : start;
+                    last = headers.getLast();
+                } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                    throw new InterruptedIOException("interrupted while verifying " + filePath);
+                } catch (NoSuchFileException _) {
+                    problem = getLayout().findCeilingNumber(number + 1) < 0 ? null : filePath + " is missing";
+                    break;
+                } catch (UnknownEpochException e) {
+                    // The later files are of that epoch too.
+                    verdicts.add(new Verdict(start, last, epochEnds, filePath + " cannot be verified: " + e.getMessage()));
+                    return verdicts;
+                } catch (IOException | FormatException | VerificationException e) {
+                    if (e instanceof IOException failure && Disk.isOutage(failure)) {
+                        throw failure;
+                    }
+                    problem = filePath + " is damaged: " + e.getMessage();
+                    break;
                 }
-                BlockHeader end =
-                        verifyHeaders(file, parent, chain).listHeaders().getLast();
-                start = last.height() == 0 ? parent : start;
-                last = end;
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException("interrupted while verifying " + filePath);
-            } catch (NoSuchFileException _) {
-                return new Verdict(start, last.height(), null);
-            } catch (IOException | FormatException | VerificationException e) {
-                return new Verdict(start, last.height(), filePath + " is damaged: " + e.getMessage());
             }
+            verdicts.add(new Verdict(start, last, epochEnds, problem));
+            number = problem == null ? -1 : getLayout().findCeilingNumber(number + 1);
         }
-        return new Verdict(start, last.height(), null);
+        return verdicts;
+    }
+
+    /** Returns the unverified height at which the last file ends: 0 if there is none, and {@link Long#MAX_VALUE} if it is damaged. */
+    public long findClaimedHeight() throws IOException {
+        long number = getLayout().findLastNumber();
+        RangeFile file = number < 0 ? null : findRangeFile(number);
+        return number < 0 ? 0 : file == null ? Long.MAX_VALUE : file.getCustody().range().lastHeight();
+    }
+
+    /** Returns whether {@code file} is a range file whose hashes all match. */
+    public static boolean isIntactFile(Path file) {
+        return FragmentInventory.isIntact(new RangeLocation.Local(file));
     }
 
     NavigableSet<Long> listNumbers() throws IOException {

@@ -93,10 +93,27 @@ record CodedLayout(Path directory) {
 
     /** Returns the lowest number that has a range file, or -1. */
     long findFirstNumber() throws IOException {
-        for (Path bucket : listSorted(directory, BUCKET_GLOB)) {
+        return findCeilingNumber(0);
+    }
+
+    /** Returns the lowest number from {@code minNumber} on that has a range file, or -1. */
+    long findCeilingNumber(long minNumber) throws IOException {
+        Path firstBucket = Objects.requireNonNull(getRangeFile(minNumber).getParent());
+        for (Path bucket : listSorted(directory, BUCKET_GLOB).tailSet(firstBucket, true)) {
+            Long number = listNumbers(bucket).ceiling(minNumber);
+            if (number != null) {
+                return number;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the highest number that has a range file, or -1. */
+    long findLastNumber() throws IOException {
+        for (Path bucket : listSorted(directory, BUCKET_GLOB).descendingSet()) {
             NavigableSet<Long> numbers = listNumbers(bucket);
             if (!numbers.isEmpty()) {
-                return numbers.first();
+                return numbers.last();
             }
         }
         return -1;

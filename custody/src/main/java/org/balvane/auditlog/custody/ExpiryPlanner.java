@@ -17,7 +17,7 @@ record ExpiryPlanner(LogHistory history, CustodyCatalog catalog) {
     private static final int UPPER_BOUND_WINDOW_COUNT = 2;
 
     /** Twice the number of blocks after which a node stores a checkpoint at the latest. */
-    private static final int MAX_CHECKPOINT_DISTANCE = 128;
+    static final int MAX_CHECKPOINT_DISTANCE = 128;
 
     /**
      * Returns the last range to expire next, or null. The catalog has every coded range of {@code state}. A batch is a power of two, and

@@ -201,7 +201,7 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
         return new LogSpan(range.firstHeight(), range.lastHeight(), range.firstIndex(), range.endIndex());
     }
 
-    private static boolean isIntact(RangeLocation location) {
+    static boolean isIntact(RangeLocation location) {
         try {
             RangeFile.readBack(location, _ -> {});
             return true;

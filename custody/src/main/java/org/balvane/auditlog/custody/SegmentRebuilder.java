@@ -1,5 +1,8 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.format.UnknownEpochException;
+import org.balvane.auditlog.format.Handover;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * intact fragments, unless a disaster recovery has recorded losses.
  */
 public final class SegmentRebuilder {
+    /** The first rebuilt segment starts at most this many blocks after the expired ranges, and those blocks are past their retention too. */
+    public static final int MAX_START_DISTANCE = LogHistory.TARGET_RANGE_BLOCK_COUNT + ExpiryPlanner.MAX_CHECKPOINT_DISTANCE;
+
     private final List<CodedDirectory> directories;
     private final LogPeriod period;
     private final Path output;
@@ -53,6 +59,12 @@ public final class SegmentRebuilder {
     private boolean hasStarted;
     private boolean hasSegmentAfterPeriod;
     private @Nullable SegmentWriter segment;
+    private @Nullable Replay replay;
+
+    /**
+     * The last run of blocks that were rebuilt and matched their signed headers. A segment ends at a checkpoint, so it may end before them.
+     */
+    public record Replay(long firstHeight, long lastHeight) {}
 
     private SegmentRebuilder(
             ConfigurationChain chain, int shard, List<CodedDirectory> directories, LogPeriod period, Path output) {
@@ -67,6 +79,12 @@ public final class SegmentRebuilder {
     /** Writes the segments of {@code period} and the next one below {@code output}, in the layout of an archive. Returns, by shard, why the later ranges could not be rebuilt. */
     public static Map<Integer, String> rebuildSegments(
             ConfigurationChain chain, List<Path> paths, LogPeriod period, Path output) throws IOException {
+        return rebuildSegments(chain, paths, period, output, new HashMap<>());
+    }
+
+    /** Also puts into {@code replays}, by shard, how far it came. */
+    public static Map<Integer, String> rebuildSegments(
+            ConfigurationChain chain, List<Path> paths, LogPeriod period, Path output, Map<Integer, Replay> replays) throws IOException {
         SortedMap<Integer, List<CodedDirectory>> directoriesByShard = new TreeMap<>();
         for (Path path : paths) {
             CodedDirectory directory = new CodedDirectory(path);
@@ -79,10 +97,14 @@ public final class SegmentRebuilder {
         }
         Map<Integer, String> problems = new TreeMap<>();
         for (Map.Entry<Integer, List<CodedDirectory>> shard : directoriesByShard.entrySet()) {
+            SegmentRebuilder rebuilder = new SegmentRebuilder(chain, shard.getKey(), shard.getValue(), period, output);
             try {
-                new SegmentRebuilder(chain, shard.getKey(), shard.getValue(), period, output).rebuildShard();
+                rebuilder.rebuildShard();
             } catch (HistoryUnavailableException | VerificationException | FormatException e) {
                 problems.put(shard.getKey(), String.valueOf(e.getMessage()));
+            }
+            if (rebuilder.replay != null) {
+                replays.put(shard.getKey(), rebuilder.replay);
             }
         }
         return problems;
@@ -197,14 +219,17 @@ public final class SegmentRebuilder {
         ContentReader content = new ContentReader((run, decoder) -> collectCells(files, run, decoder));
         RangeStart start = content.readStart(custody);
         if (!hasStarted && start.parent().height() > 0) {
+            // Fragments hold no earlier configuration, so the message names where to get them.
+            chain.findCommittee(origin, start.parent().epoch() + (start.parent().handover() == Handover.CONFIGURATION ? 1 : 0));
             // The signed headers of the range follow this parent, and so prove it.
             state = LedgerState.resume(chain, start.parent(), start.frontier(), start.state());
         }
+        long firstHeight = hasStarted && replay != null ? replay.firstHeight() : custody.range().firstHeight();
         hasStarted = true;
         if (!start.parent().origin().equals(origin) || !start.equals(RangeStart.of(state))) {
             throw new VerificationException(custody.range() + " does not start with the state of the log");
         }
-        RangeHeaders headers = selectHeaders(files);
+        RangeHeaders headers = selectHeaders(files, start, content);
         RangeBlocks blocks = new RangeBlocks(custody, headers, start);
         for (long height = custody.range().firstHeight();
                 height <= custody.range().lastHeight();
@@ -217,6 +242,7 @@ public final class SegmentRebuilder {
             CertifiedHeader next = headers.findRun(height).last();
             appendBlock(block, next.header().height() == height ? next : findJoiningCheckpoint(block.header()));
         }
+        replay = new Replay(firstHeight, custody.range().lastHeight());
         if (segment == null && segmentStart == null) {
             // PeriodSearch may have chosen this range for its checkpoint in a later range, which need not repeat it.
             addJoiningCheckpoint(headers.runs().getLast().last());
@@ -260,16 +286,32 @@ public final class SegmentRebuilder {
         return null;
     }
 
-    private RangeHeaders selectHeaders(List<RangeFile> files) throws VerificationException {
+    private RangeHeaders selectHeaders(List<RangeFile> files, RangeStart start, ContentReader content) throws VerificationException {
         String problem = "";
         for (RangeFile file : files) {
             try {
-                return CodedDirectory.verifyHeaders(file, state.getHeader(), chain);
+                try {
+                    return CodedDirectory.verifyHeaders(file, state.getHeader(), chain);
+                } catch (UnknownEpochException _) {
+                    addConfigurations(file, start, content);
+                    return CodedDirectory.verifyHeaders(file, state.getHeader(), chain);
+                }
             } catch (IOException | FormatException | VerificationException e) {
                 problem = file.location() + ": " + e.getMessage();
             }
         }
         throw new VerificationException("no directory has valid headers; " + problem);
+    }
+
+    /** Extends the chain by the successors that the range of {@code file} activates. Their own signatures prove them. */
+    private void addConfigurations(RangeFile file, RangeStart start, ContentReader content) throws IOException, VerificationException {
+        Custody custody = file.getCustody();
+        RangeBlocks blocks = new RangeBlocks(custody, file.readHeaders(), start);
+        LedgerState replayed = state;
+        for (long height = custody.range().firstHeight(); height <= custody.range().lastHeight(); height++) {
+            replayed = replayed.apply(blocks.readBlock(custody, height, content), Validation.TRUSTED);
+        }
+        chain = chain.extendAll(replayed.getConfigurations().getSuccessors());
     }
 
     private static void collectCells(List<RangeFile> files, StripeRun run, StripeDecoder decoder) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.custody;
 
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,10 +81,8 @@ class ExpiredMembersTest {
                 .contains(new HistoryMaintenance.MissingRange(1, firstHeight - 1, true));
         assertThat(new CodedDirectory(shard.getDirectory(3))
                         .verifyHeaders(shard.chain.getState().getConfigurations(), 0, LogPeriod.ALL))
-                .isEqualTo(new CodedDirectory.Verdict(
-                        shard.chain.getBlock(firstHeight - 1).header(),
-                        shard.getCoded().lastHeight(),
-                        null));
+                .extracting(CodedDirectory.Verdict::start, verdict -> verdict.end().height(), CodedDirectory.Verdict::problem)
+                .containsExactly(tuple(shard.chain.getBlock(firstHeight - 1).header(), shard.getCoded().lastHeight(), null));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileVisitOption;
@@ -12,16 +14,35 @@ import java.util.Set;
 
 /** Visits a tree of segments while other processes rename and delete its files. */
 public abstract class ChangingTreeVisitor extends SimpleFileVisitor<Path> {
-    /** Follows symbolic links. A missing {@code root} is empty. */
+    private @Nullable Path root;
+    /** Returns whether a directory has a name like .snapshot, ~snapshot, #recycle or @Recycle, under which file servers show deleted files. */
+    static boolean isReservedDirectory(Path directory) {
+        return ".~#@$".indexOf(String.valueOf(directory.getFileName()).charAt(0)) >= 0;
+    }
+
+    /** Follows symbolic links, and skips the reserved directories below {@code root}. A missing {@code root} is empty. */
     public final void walkTree(Path root) throws IOException {
+        this.root = root;
         Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
+    }
+
+    /** Returns whether to visit the content of {@code directory}. */
+    protected boolean enterDirectory(Path directory) throws IOException {
+        return true;
+    }
+
+    @Override
+    public final FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) throws IOException {
+        return (directory.equals(root) || !isReservedDirectory(directory)) && enterDirectory(directory)
+                ? FileVisitResult.CONTINUE
+                : FileVisitResult.SKIP_SUBTREE;
     }
 
     @Override
     public final FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
         // Only root can read the lost+found directory of a volume.
         if (failure instanceof NoSuchFileException
-                || (failure instanceof AccessDeniedException && file.endsWith("lost+found"))) {
+                || (failure instanceof AccessDeniedException && (file.endsWith("lost+found") || (!file.equals(root) && isReservedDirectory(file))))) {
             return FileVisitResult.CONTINUE;
         }
         throw failure;

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.SignedConfiguration;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -59,6 +61,15 @@ public final class DataDirectory {
 
     public int getMember() {
         return member;
+    }
+
+    public Path getPath() {
+        return layout.directory();
+    }
+
+    /** Returns the height up to which {@link #expire} has deleted the log. */
+    public long readExpiredHeight() throws IOException {
+        return layout.readExpiredHeight();
     }
 
     public Origin getOrigin() {
@@ -290,11 +301,25 @@ public final class DataDirectory {
             return scan.findDamage(syncedLength) != null
                     || (end != null
                             && end.header().treeSize()
-                                    > scan.getStart().getFrontier().size());
-        } catch (NoSuchFileException | FormatException e) {
+                                    > scan.getStart().getFrontier().size())
+                    || holdsConfiguration(new SegmentFile(openSegment, startHeight + 1, null, syncedLength));
+        } catch (NoSuchFileException | FormatException | DamagedSegmentException e) {
             // The node is sealing it, or will find the damage when it does.
             return true;
         }
+    }
+
+    /** {@code expire} and audits take the retention policy from the archive, so an idle shard's configuration must reach it too. */
+    private static boolean holdsConfiguration(SegmentFile file) throws IOException, DamagedSegmentException {
+        try (SegmentReader reader = SegmentReader.open(file)) {
+            for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {
+                if (stored.getBlock().payload().records().stream()
+                        .anyMatch(record -> record instanceof SignedConfiguration || record instanceof PendingConfiguration)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static IOException createIndexException(SegmentRange range) {

@@ -51,7 +51,9 @@ public final class DirectoryArchive implements Archive {
         for (Path path : Disk.list(root.resolve(prefix))) {
             String key = prefix + path.getFileName();
             if (Files.isDirectory(path)) {
-                files.addAll(listFiles(key + "/"));
+                if (!ChangingTreeVisitor.isReservedDirectory(path)) {
+                    files.addAll(listFiles(key + "/"));
+                }
             } else if (!key.endsWith(".tmp")) {
                 try {
                     files.add(describeFile(key));
@@ -230,7 +232,9 @@ public final class DirectoryArchive implements Archive {
         List<Path> files = new ArrayList<>();
         for (Path path : Disk.list(directory)) {
             if (Files.isDirectory(path)) {
-                files.addAll(listTemporaryFiles(path));
+                if (!ChangingTreeVisitor.isReservedDirectory(path)) {
+                    files.addAll(listTemporaryFiles(path));
+                }
             } else if (TEMPORARY_NAME
                     .matcher(String.valueOf(path.getFileName()))
                     .matches()) {

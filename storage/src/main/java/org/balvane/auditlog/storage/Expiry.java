@@ -26,6 +26,9 @@ import org.balvane.auditlog.format.json.SuccessorsJson;
  * @param text the content of the record's file
  */
 public record Expiry(CertifiedHeader last, int member, int signerEpoch, Member signer, Instant signedAt, String text) {
+    /** The setting by which a quorum confirms that members had expired the blocks up to a log time before the current policy. */
+    public static final String ACCEPTED_SETTING = "accepted_expiry_millis";
+
     static final String EXTENSION = "expired";
 
     /** {@code checkpoint} is a {@link CertifiedHeader} in base64, and the last of {@code configurations} holds the signer's key. */

@@ -42,13 +42,7 @@ final class PolicySources {
                     .max(Comparator.comparingLong(SegmentRange::lastHeight))
                     .orElse(null);
             if (newest != null && newest.lastHeight() > nodeHeight) {
-                String key = Archive.getKey(shard, newest);
-                states.add(archive.getStore()
-                        .useFile(
-                                key,
-                                path -> Optional.ofNullable(
-                                        Audit.readEndState(archive.getGenesis(), SegmentFile.ofSealed(path, newest))))
-                        .orElseThrow(() -> new NoSuchFileException(key + " in " + archive)));
+                states.add(archive.readEndState(shard, newest));
             }
         }
     }
@@ -77,16 +71,11 @@ final class PolicySources {
             chains.add(GenesisFile.read(genesisFile));
         }
         Path dataDirectory = member.readDataDirectory(shard);
-        if (Files.notExists(dataDirectory)) {
+        LedgerState state = Files.notExists(dataDirectory) ? null : Audit.readNodeState(genesis, dataDirectory);
+        if (state == null) {
             return 0;
         }
-        for (SegmentFile file : SegmentFiles.list(dataDirectory).reversed()) {
-            LedgerState state = Audit.readEndState(genesis, file);
-            if (state != null) {
-                states.add(state);
-                return state.getHeader().height();
-            }
-        }
-        return 0;
+        states.add(state);
+        return state.getHeader().height();
     }
 }

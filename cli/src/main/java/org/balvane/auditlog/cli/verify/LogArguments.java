@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.verify;
 
+import org.balvane.auditlog.audit.FragmentRebuilder;
+import org.balvane.auditlog.storage.SegmentFile;
+import java.util.HashMap;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -129,11 +132,10 @@ final class LogArguments {
         }
         try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
             Path output = rebuildDirectory == null ? temporary.path() : Files.createDirectories(rebuildDirectory);
-            return runAudit(chain, inventory, options, directories -> {
-                rebuildProblems = SegmentRebuilder.rebuildSegments(
-                        chain, directories, Objects.requireNonNullElse(period, LogPeriod.ALL), output);
-                return SegmentFiles.list(output);
-            });
+            FragmentRebuilder rebuilder = new FragmentRebuilder(chain, Objects.requireNonNullElse(period, LogPeriod.ALL), output);
+            AuditReport report = runAudit(chain, inventory, options, rebuilder);
+            rebuildProblems = rebuilder.getProblems();
+            return report;
         }
     }
 
@@ -162,14 +164,12 @@ final class LogArguments {
         output.flush();
         if (!report.findings().isEmpty()) {
             Finding first = report.findings().getFirst();
+            String problem = first.shard() != null && rebuildProblems.containsKey(first.shard()) ? "; " + rebuildProblems.get(first.shard()) : "";
             throw new VerificationException(first
                     + switch (first.kind()) {
                         case PRUNED -> "; add the archive's path, or --allow-pruned";
-                        case CODED ->
-                            (rebuildProblems.containsKey(first.shard())
-                                            ? "; " + rebuildProblems.get(first.shard())
-                                            : "")
-                                    + "; add other members' data directories and fragment stores, or --allow-pruned";
+                        case CODED -> problem + "; add other members' data directories and fragment stores, or --allow-pruned";
+                        case MISSING_SEGMENT, MISSING_SHARD -> problem;
                         default -> "";
                     });
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.verify;
 
+import java.util.stream.Stream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -106,9 +107,13 @@ final class ReportText {
     }
 
     private static String describeScope(AuditReport report) {
-        String omitted = report.shards().stream()
-                .filter(shard -> !shard.complete() && (report.period() == null || shard.firstIndex() > 0))
-                .map(shard -> "shard " + shard.shard() + " before index " + shard.firstIndex())
+        String omitted = Stream.concat(
+                        report.shards().stream()
+                                .filter(shard -> !shard.complete() && (report.period() == null || shard.firstIndex() > 0))
+                                .map(shard -> "shard " + shard.shard() + " before index " + shard.firstIndex()),
+                        report.shards().stream()
+                                .filter(shard -> shard.codedTailSize() > 0)
+                                .map(shard -> "shard " + shard.shard() + " from index " + shard.size()))
                 .collect(Collectors.joining(", "));
         String log = "the log" + (report.period() == null ? "" : " " + describePeriod(report.period()))
                 + (omitted.isEmpty() ? "" : ", except " + omitted + ",");

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.archive;
 
+import org.balvane.auditlog.cli.PolicyOptions;
+import picocli.CommandLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -102,15 +104,66 @@ final class RetentionPolicyIT extends OfflineTestBase {
     }
 
     @Test
-    void aRecordThatClaimsToPrecedeThePolicyIsAWarning() throws Exception {
+    void aRecordThatClaimsToPrecedeThePolicyFailsUntilAQuorumConfirmsIt() throws Exception {
         appendBlocks(chain, 12);
         ConfigurationChain earlier = chain.getState().getConfigurations();
         archiveLog(Map.of("retention_millis", 1_000_000L));
 
         deleteWithRecord(100, earlier);
 
-        assertThat(runOffline("verify log", archive).expectExitCode(0).output())
-                .contains("the current retention policy would forbid the expiry by member-0");
+        assertThat(runOffline("verify log", archive).expectExitCode(1).errors())
+                .contains("unconfirmed expiry", "--accept-expiry 1970-01-01T00:00:00Z");
+        assertThat(runGoVerifier("log", archive)).contains("no quorum has confirmed");
+
+        PolicyOptions options = CommandLine.populateCommand(new PolicyOptions(), "--accept-expiry=1970-01-01T00:00:00Z");
+        ConfigurationChain current = chain.getState().getConfigurations();
+        GenesisFile.write(genesis, current.extend(chain.signSettings(options.applyTo(current.getNewest().extension()).settings())));
+        runOffline("verify log", archive).expectExitCode(0);
+        assertThat(runGoVerifier("log", archive)).contains("member-0 expired");
+    }
+
+    @Test
+    void anAuditOfAPeriodJudgesADeletionAtTheEndOfTheLog() throws Exception {
+        List<Long> indexes = archiveLog(Map.of("retention_millis", 2000L));
+        runExpire(indexes.get(1)).expectExitCode(0);
+        TestChain other = appendBlocks(new TestChain(cluster, 1), 12);
+        runOnArchive("archive", writeLog("other", other)).expectExitCode(0);
+
+        runOffline("audit --since=1970-01-01T00:00:00Z --until=1970-01-01T00:00:01.500Z", archive).expectExitCode(0);
+    }
+
+    @Test
+    void aNodeKeepsAndArchivesExpiredEntriesThatAHoldCovers() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        runExpire(indexes.get(2)).expectExitCode(0);
+        chain.appendRecords(List.of(chain.signSettings(Map.of("hold_case", 0L))));
+        Path data = writeLog("held", appendBlocks(chain, 12));
+
+        runOnArchive("prune", "--before-index", indexes.get(2), data).expectExitCode(1);
+        assertThat(SegmentFiles.list(data).getFirst().firstHeight()).isOne();
+        assertThat(runOnArchive("archive", data).expectExitCode(0).errors()).contains("the retention policy keeps them now");
+        assertThat(SegmentFiles.list(archive).getFirst().firstHeight()).isOne();
+    }
+
+    
+
+    @Test
+    void neitherVerifierCountsTheSnapshotOfAFileServer() throws Exception {
+        archiveSixWindows();
+        Path lost = findSegment(archive, 1);
+        Files.move(lost, Files.createDirectories(archive.resolve(".snapshot/hourly.0")).resolve(lost.getFileName()));
+
+        assertThat(runOffline("verify log", archive).expectExitCode(1).errors()).contains("missing segment");
+        assertThat(runGoVerifier("log", archive)).contains("no segment holds");
+    }
+
+    @Test
+    void bothVerifiersExcuseAGapAfterTheFirstSegmentOnceItsRetentionHasEnded() throws Exception {
+        archiveLog(Map.of("retention_millis", 2000L));
+        Files.delete(findSegment(archive, 1));
+
+        runOffline("verify log", archive).expectExitCode(0);
+        assertThat(runGoVerifier("log", archive)).contains("the retention policy expired");
     }
 
     private List<Long> archiveLog(Map<String, Long> settings) throws Exception {
