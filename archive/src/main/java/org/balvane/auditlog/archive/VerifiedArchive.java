@@ -1,5 +1,6 @@
 package org.balvane.auditlog.archive;
 
+import java.util.Map;
 import java.nio.file.NoSuchFileException;
 import org.balvane.auditlog.ledger.LedgerState;
 import java.io.ByteArrayInputStream;
@@ -99,9 +100,9 @@ public final class VerifiedArchive implements Closeable {
         return new ScrubCursor(archive, shard);
     }
 
-    public DeletionLock lockForDeletion(Expiry expiry) throws IOException {
+    public DeletionLock lockForDeletion(Expiry expiry, Map<String, Long> heightsByMember) throws IOException {
         return DeletionLock.acquire(
-                archive, expiry.header().origin().shard(), expiry.header().height());
+                archive, expiry.header().origin().shard(), expiry.header().height(), heightsByMember);
     }
 
     public void deleteFile(String key) throws IOException {
@@ -158,9 +159,8 @@ public final class VerifiedArchive implements Closeable {
      * Throws unless the archived copy of the {@code part} of {@code file} exists, is another file, would survive a power loss, and is
      * not being deleted. The node's member must be registered first; see {@link DeletionLock}.
      */
-    public void syncCopy(int shard, SegmentFile file, SegmentRange part) throws IOException {
-        refuseSameFile(shard, file);
-        Optional<String> lockKey = DeletionLock.findHeld(archive, shard, part);
+    public void syncCopy(int shard, SegmentFile file, SegmentRange part, String memberName) throws IOException { refuseSameFile(shard, file);
+        Optional<String> lockKey = DeletionLock.findHeld(archive, shard, part, memberName);
         if (lockKey.isPresent()) {
             throw new IOException(
                     "shard " + shard + ": an 'auditlog expire' may be deleting the copy of " + part + " in " + archive

@@ -42,6 +42,7 @@ final class Custodian {
     private final VoteCollector custodyVotes;
     private final VoteCollector expiryVotes;
     private final ExpiryPlanner expiryPlanner;
+    private final FragmentSampler sampler;
     private final boolean keepsFullCopies;
 
     private boolean isPendingRead;
@@ -67,6 +68,7 @@ final class Custodian {
         custodyVotes = new VoteCollector(CustodyMessage.Topic.CUSTODY, host, store.getMember());
         expiryVotes = new VoteCollector(CustodyMessage.Topic.EXPIRY, host, store.getMember());
         expiryPlanner = new ExpiryPlanner(log.getHistory(), store.getCatalog());
+        sampler = new FragmentSampler(store);
         this.keepsFullCopies = keepsFullCopies;
         coder = new RangeCoder(log.getHistory(), store, peers);
         proposer = new RangeProposer(log, store, peers, coder);
@@ -148,8 +150,8 @@ final class Custodian {
         } else if (sweepNextFile(state)) {
             return true;
         } else if (known.equals(logged)) {
-            claimCustody(state);
             return runIndependently(
+() -> claimCustody(state),
                     () -> {
                         deleteFullCopies(known);
                         return hasMoved;
@@ -172,8 +174,8 @@ final class Custodian {
         return hasDeleted;
     }
 
-    /** A pending change of the voters waits for these claims. */
-    private void claimCustody(LedgerState state) {
+    /** A pending change of the voters waits for these claims. Returns whether it has read a file first. */
+    private boolean claimCustody(LedgerState state) throws IOException, InterruptedException {
         SignedConfiguration change = state.getPendingConfiguration();
         Signer signer = change == null ? null : host.findSigner(change.configuration(), store.getMember());
         long rangeCount = state.getRanges().coded().getCount();
@@ -181,9 +183,12 @@ final class Custodian {
                 || signer == null
                 || rangeCount == 0
                 || state.getRanges().holders().contains(store.getMember())) {
-            return;
+            return false;
         }
         int epoch = change.configuration().epoch();
+        if (sampler.scrubNextFile(epoch)) {
+            return true;
+        }
         if (claim == null
                 || claim.epoch() != epoch
                 || claim.rangeCount() != rangeCount
@@ -191,7 +196,8 @@ final class Custodian {
             claim = CustodyClaim.sign(state.getHeader().origin(), store.getMember(), epoch, rangeCount, signer);
             nextClaimNanos = System.nanoTime() + VoteCollector.RESEND_INTERVAL.toNanos();
             host.submitRecord(claim);
-        }
+ }
+ return false;
     }
 
     private void voteForExpiry(LedgerState state) throws IOException, InterruptedException {

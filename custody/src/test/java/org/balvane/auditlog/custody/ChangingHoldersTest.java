@@ -1,5 +1,6 @@
 package org.balvane.auditlog.custody;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -55,6 +56,21 @@ class ChangingHoldersTest {
         shard.stopNode(0);
         shard.stopNode(1);
         assertBlocksReadBack(4);
+    }
+
+    @Test
+    void aRestartedNodeRepairsADamagedFileBeforeItClaimsCustody() throws Exception {
+        Path file = shard.getNode(0).store.getLayout().getRangeFile(1);
+        byte[] content = Files.readAllBytes(file);
+        content[10] ^= 1;
+        Files.write(file, content);
+        TestNode node = shard.startNode(0, false);
+
+        announceChange(1, MemberSet.of(3));
+        while (shard.runRound()) {}
+
+        assertThat(chain.getState().getRanges().holders().contains(0)).isTrue();
+        assertThat(node.store.scrub(node.store.getCatalog().read(1), _ -> {})).isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.archive;
 
+import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Instant;
@@ -239,7 +240,13 @@ public final class ExpireCommand implements Callable<Integer> {
             return recordKeptSegments(ExitCode.UNAVAILABLE, expiry, describeUnknownMembers(archive, listing));
         }
         Set<String> dependentNames = new TreeSet<>();
-        try (DeletionLock _ = archive.lockForDeletion(expiry)) {
+        Map<String, Long> heightsByMember = new TreeMap<>();
+        for (String name : listing.getMemberNames()) {
+            String holder = findCurrentName(source.getConfigurations(), name);
+            Expiry own = holder.equals(expiry.signer().name()) ? expiry : findCurrentExpiry(source, holder);
+            heightsByMember.put(name, own == null ? 0 : own.header().height());
+        }
+        try (DeletionLock _ = archive.lockForDeletion(expiry, heightsByMember)) {
             for (Map.Entry<String, SegmentRange> file : rangesByKey.entrySet()) {
                 // A member may begin to use the archive during a long run.
                 listing.reloadMembers();

@@ -101,7 +101,7 @@ public final class PruneCommand implements Callable<Integer> {
                 }
                 listing.registerMember(expiries.memberName());
                 for (SegmentRange stored : cover) {
-                    archive.syncCopy(shard, file, stored);
+                    archive.syncCopy(shard, file, stored, expiries.memberName());
                 }
                 // These go first, because the archive may hold only the containing segment, which a repeated run would
                 // not list.

@@ -62,6 +62,15 @@ final class DeletionIT extends OfflineTestBase {
         assertThat(SegmentFiles.list(data)).doesNotContain(segments.getFirst());
     }
 
+    @Test
+    void aKilledExpiryDoesNotBlockAMemberThatItKnew() throws Exception {
+        runExpire(1).expectExitCode(3);
+        server.objects.replaceAll((key, content) -> key.endsWith(".lock") ? new byte[0] : content);
+        assertThat(server.objects.keySet()).anyMatch(key -> key.endsWith(".lock"));
+
+        runOnS3(server, "prune", "--before-index", 100, data).expectExitCode(0);
+    }
+
     private Auditlog.Result runExpire(int member) throws Exception {
         MemberDirectory directory = new MemberDirectory(Files.createDirectories(root.resolve("member-" + member)));
         AtomicFiles.writePrivate(
