@@ -1,5 +1,8 @@
 package org.balvane.auditlog.storage;
 
+import java.util.function.Consumer;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.SignedConfiguration;
 import java.io.IOException;
@@ -311,15 +314,18 @@ public final class DataDirectory {
 
     /** {@code expire} and audits take the retention policy from the archive, so an idle shard's configuration must reach it too. */
     private static boolean holdsConfiguration(SegmentFile file) throws IOException, DamagedSegmentException {
+        List<ControlRecord> configurations = new ArrayList<>();
+        Consumer<Block> addConfigurations = block -> block.payload().records().stream()
+                .filter(record -> record instanceof SignedConfiguration || record instanceof PendingConfiguration)
+                .forEach(configurations::add);
         try (SegmentReader reader = SegmentReader.open(file)) {
             for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {
-                if (stored.getBlock().payload().records().stream()
-                        .anyMatch(record -> record instanceof SignedConfiguration || record instanceof PendingConfiguration)) {
-                    return true;
-                }
+                addConfigurations.accept(stored.getBlock());
             }
+            // A node stores only some of the checkpoints that add no entries.
+            reader.readUncommittedBlocks(addConfigurations);
         }
-        return false;
+        return !configurations.isEmpty();
     }
 
     private static IOException createIndexException(SegmentRange range) {
