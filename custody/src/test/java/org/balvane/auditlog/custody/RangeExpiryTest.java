@@ -115,7 +115,7 @@ class RangeExpiryTest {
     void aHoldAppliesWhileItsConfigurationIsPending() throws Exception {
         setSettings(Map.of("retention_millis", 1000L));
         chain.appendRecords(List.of(
-                new PendingConfiguration(signMemberChange(Map.of("retention_millis", 1000L, "hold_case", 0L)))));
+                new PendingConfiguration(shard.signMemberChange(MemberSet.EMPTY, Map.of("retention_millis", 1000L, "hold_case", 0L)))));
         shard.certifyAll();
         assertThat(getExpired().rangeCount()).isZero();
     }
@@ -123,7 +123,7 @@ class RangeExpiryTest {
     @Test
     void aShorterRetentionDoesNotApplyWhileItsConfigurationIsPending() throws Exception {
         setSettings(Map.of("retention_millis", 1_000_000L));
-        chain.appendRecords(List.of(new PendingConfiguration(signMemberChange(Map.of("retention_millis", 1000L)))));
+        chain.appendRecords(List.of(new PendingConfiguration(shard.signMemberChange(MemberSet.EMPTY, Map.of("retention_millis", 1000L)))));
         shard.certifyAll();
         assertThat(getExpired().rangeCount()).isZero();
     }
@@ -251,22 +251,7 @@ class RangeExpiryTest {
         chain.appendRecords(List.<ControlRecord>of(chain.signSettings(settings)));
     }
 
-    private SignedConfiguration signMemberChange(Map<String, Long> settings) {
-        Configuration next = chain.signMemberChange(1, MemberSet.EMPTY).configuration();
-        Configuration changed = new Configuration(
-                next.epoch(),
-                next.previousHash(),
-                next.shardCount(),
-                next.members(),
-                next.auditors(),
-                next.revokedClients(),
-                ConfigurationExtension.ofSettings(settings));
-        Map<Integer, Signature> signatures = new HashMap<>();
-        chain.getVoters()
-                .forEach(member -> signatures.put(
-                        member, shard.cluster.adminKeys.get(member).sign(changed.getSignedMessage())));
-        return new SignedConfiguration(changed, MemberSignatures.of(signatures));
-    }
+    
 
     private void assertKeptHistoryReadsBack(int member) throws Exception {
         assertThat(listStoredNumbers(member)).isEqualTo(listKeptNumbers());

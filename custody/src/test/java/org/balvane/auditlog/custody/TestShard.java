@@ -1,5 +1,10 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.ConfigurationExtension;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Signature;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
@@ -166,6 +171,16 @@ final class TestShard implements Closeable {
 
     void setPolicy(int rangeBytes) {
         chain.appendRecords(List.of(chain.signSettings(new HistoryPolicy(4000, rangeBytes).toSettings())));
+    }
+
+    /** Returns a successor with one newcomer, without {@code removed}, and with {@code settings}. */
+    SignedConfiguration signMemberChange(MemberSet removed, Map<String, Long> settings) {
+        Configuration next = chain.signMemberChange(1, removed).configuration();
+        Configuration changed = new Configuration(next.epoch(), next.previousHash(), next.shardCount(), next.members(), next.auditors(), next.revokedClients(),
+                ConfigurationExtension.ofSettings(settings).withRetired(next.extension().retired()));
+        Map<Integer, Signature> signatures = new HashMap<>();
+        chain.getVoters().forEach(member -> signatures.put(member, cluster.adminKeys.get(member).sign(changed.getSignedMessage())));
+        return new SignedConfiguration(changed, MemberSignatures.of(signatures));
     }
 
     /** Appends blocks of three producers, of which the last appears rarely, and advances the log time now and then. */
