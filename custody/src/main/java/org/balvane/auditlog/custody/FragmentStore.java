@@ -80,6 +80,35 @@ public final class FragmentStore implements Closeable {
         var _ = listBucket(0);
     }
 
+    /**
+     * Throws unless the store writes a file and reads it back. It then deletes that file.
+     *
+     * @param requiresDeletion whether a refused deletion is a failure. A store without a retention may forbid deletions
+     */
+    public void checkWritable(boolean requiresDeletion) throws IOException {
+        String key = prefix + "check-" + UUID.randomUUID();
+        Bytes content = Bytes.fromUtf8(key);
+        runOnNewArchive(MAINTENANCE_TIMEOUT, store -> {
+            store.writeFile(key, content.toByteArray());
+            try (Closeable _ = () -> deleteProbe(store, key, requiresDeletion)) {
+                if (store.describeFile(key).size() != content.length() || !store.readRange(key, 0, content.length()).equals(content)) {
+                    throw new IOException(key + " differs from what was written");
+                }
+            }
+            return key;
+        });
+    }
+
+    private static void deleteProbe(Archive store, String key, boolean isRequired) throws IOException {
+        try {
+            store.deleteFile(key);
+        } catch (IOException | RuntimeException e) {
+            if (isRequired) {
+                throw e;
+            }
+        }
+    }
+
     RangeLocation locateFile(long number) {
         return new StoredFile(number);
     }

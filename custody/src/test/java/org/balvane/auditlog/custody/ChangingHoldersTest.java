@@ -74,6 +74,26 @@ class ChangingHoldersTest {
     }
 
     @Test
+    void aRangeThatNobodyCanRebuildStopsAChangeOfTheVotersButNotTheCoding() throws Exception {
+        for (int member = 0; member < 3; member++) {
+            TestNode node = shard.getNode(member);
+            node.awaitsBackfill = true;
+            Files.delete(node.store.getLayout().getRangeFile(1));
+            node.store.scrub(node.store.getCatalog().read(1), _ -> {});
+        }
+        shard.wipeNode(3).awaitsBackfill = true;
+
+        shard.appendBlocks(20);
+        shard.certifyAll();
+        shard.certifyAll();
+        assertThat(shard.getCoded().endIndex()).isEqualTo(chain.getState().getHeader().treeSize());
+
+        announceChange(1, MemberSet.EMPTY);
+        while (shard.runRound()) {}
+        assertThat(chain.getState().getRanges().holders()).isEmpty();
+    }
+
+    @Test
     void newcomersAloneRebuildTheHistoryAfterEveryFounderHasLeft() throws Exception {
         for (int member = 0; member < 14; member++) {
             SignedConfiguration change = announceChange(1, MemberSet.of(member));

@@ -143,6 +143,20 @@ class FragmentStoreTest {
     }
 
     @Test
+    void aCheckFindsEachMissingPermission() throws Exception {
+        for (String methodName : List.of("writeFile", "readRange", "deleteFile")) {
+            try (FragmentStore store = createFailingStore(Set.of(methodName), () -> {
+                throw new IOException("access denied");
+            })) {
+                assertUnavailable(() -> store.checkWritable(true));
+                if (methodName.equals("deleteFile")) {
+                    store.checkWritable(false);
+                }
+            }
+        }
+    }
+
+    @Test
     void aLocalQueryWaitsNeitherForTheStoreNorForPeers() {
         LogHistory history = shard.getNode(0).log.getHistory();
 
@@ -217,8 +231,14 @@ class FragmentStoreTest {
                 .isEqualTo(shard.getCoded().endIndex());
     }
 
-    /** Lists the fragments of member 0 while its store runs {@code fault} in place of the methods {@code methodNames}. */
     private void assertInventoryFails(Set<String> methodNames, Callable<Object> fault) {
+        try (FragmentStore store = createFailingStore(methodNames, fault)) {
+            assertUnavailable(() -> FragmentInventory.read(shard.getDirectory(0), store, true));
+        }
+    }
+
+    /** Returns the store of member 0, which runs {@code fault} in place of the methods {@code methodNames}. */
+    private FragmentStore createFailingStore(Set<String> methodNames, Callable<Object> fault) {
         Archive.Opener opener = location -> {
             Archive intact = new DirectoryArchive(Path.of(location));
             return (Archive) Proxy.newProxyInstance(
@@ -226,9 +246,7 @@ class FragmentStoreTest {
                     new Class<?>[] {Archive.class},
                     (_, method, arguments) -> methodNames.contains(method.getName()) ? fault.call() : method.invoke(intact, arguments));
         };
-        try (FragmentStore store = new FragmentStore(opener, shard.getStoreDirectory(0).toString(), shard.chain.getOrigin(), 0, Duration.ofSeconds(1))) {
-            assertUnavailable(() -> FragmentInventory.read(shard.getDirectory(0), store, true));
-        }
+        return new FragmentStore(opener, shard.getStoreDirectory(0).toString(), shard.chain.getOrigin(), 0, Duration.ofSeconds(1));
     }
 
     private static void assertUnavailable(ThrowingCallable read) {
