@@ -22,7 +22,8 @@ func (e logError) Error() string {
 
 // verifyLog verifies all segments of one shard under directory, and returns the last header. If an
 // expiry record excuses missing segments, it also returns that record, from which the log continues.
-func verifyLog(genesis configurationChain, directory string) (blockHeader, *expiry) {
+// known is the newest configuration beside genesis, which may confirm that record.
+func verifyLog(genesis configurationChain, known *configuration, directory string) (blockHeader, *expiry) {
 	var records []expiry
 	var segments []segmentResult
 	var startErr error
@@ -70,7 +71,10 @@ func verifyLog(genesis configurationChain, directory string) (blockHeader, *expi
 		}
 	}
 	if expired != nil {
-		expired.verifyPolicy(segments, newest)
+		if newest.epoch > known.epoch {
+			known = newest
+		}
+		expired.verifyPolicy(segments, known)
 	}
 	if retentionEnd != nil && (expired == nil || retentionEnd.header.height > expired.header.height) {
 		expired = retentionEnd
