@@ -105,7 +105,7 @@ public final class Gateway {
                 REQUEST_SPOOL,
                 requestStream,
                 Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
-                selectRetryScope(settings, origin),
+                selectRetryScope(settings),
                 supervisor);
         Spool sourceSpool =
                 new Spool(store, SOURCE_SPOOL, sourceStream, settings.spoolBytes(), RetryScope.OWN_STORE, supervisor);
@@ -181,13 +181,12 @@ public final class Gateway {
         gateway.supervisor.awaitFailure();
     }
 
-    private static RetryScope selectRetryScope(GatewaySettings settings, @Nullable StoreOrigin origin) {
+    private static RetryScope selectRetryScope(GatewaySettings settings) {
         if (settings.failover() != GatewaySettings.Failover.NONE) {
             return RetryScope.FAILOVER_PEER;
         }
-        return settings.plaintext() || origin == null || origin.kind() == StoreOrigin.Kind.ADDITIONAL
-                ? RetryScope.OWN_STORE
-                : RetryScope.PREDECESSOR;
+        // A plaintext entry has no salt by which another store could recognize it.
+        return settings.plaintext() ? RetryScope.OWN_STORE : RetryScope.PREDECESSOR;
     }
 
     /** Answers the requests in progress, and spools what syslog senders have sent. */

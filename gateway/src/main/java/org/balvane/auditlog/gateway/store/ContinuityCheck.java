@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +97,35 @@ public final class ContinuityCheck {
             verdict = classifyEntries(shard, producer, end.nextSequence(), stored == null);
         }
         reportVerdict(verdict, describeEntries(shard, producer));
+    }
+
+    /**
+     * Like {@link #checkOwnProducer}, for a producer that a failover peer uses too. The result must get the leaves that follow this
+     * store's own, in order, and reports a session of this store among them.
+     */
+    Consumer<Leaf> checkSharedProducer(
+            int spool, int shard, @Nullable Progress stored, ProducerId producer, ProducerState end)
+            throws IOException, VerificationException, InterruptedException {
+        if (stored == null && hasOrigin(StoreOrigin.Kind.UNSTATED)) {
+            checkOwnProducer(shard, null, producer, end);
+        }
+        StoreTag tag = StoreTag.find(database, spool, shard);
+        if (stored == null || tag == null) {
+            return _ -> {};
+        }
+        AtomicReference<@Nullable Leaf> lastLeaf = new AtomicReference<>();
+        return leaf -> {
+            if (!leaf.producer().equals(stored.producer())
+                    || leaf.sequence() < stored.state().nextSequence()) {
+                return;
+            }
+            Leaf previous = lastLeaf.getAndSet(leaf);
+            if (leaf.previousLeafHash().equals(stored.state().lastLeafHash())
+                    || (tag.isTagOf(leaf)
+                            && (previous == null || !previous.computeHash().equals(leaf.previousLeafHash())))) {
+                reportVerdict(Verdict.LOST, describeEntries(shard, leaf.producer()));
+            }
+        };
     }
 
     /** Each spool calls it once, when it has stored its first numbering of this process in {@code shard}. */

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.gateway.store;
 
+import org.balvane.auditlog.client.UnavailableException;
+import org.balvane.auditlog.format.Leaf;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,8 +40,13 @@ import org.slf4j.LoggerFactory;
  * later entry of the peer makes it conflict. So no timing or partition lets both save an entry (journal/gateway-failover.md). Thread-safe.
  */
 final class ForeignEntries {
-    /** How long before a request reached this gateway another one may have saved it. */
+    /** An import reads all that was saved from this long before a request reached this gateway, however much that is. */
     private static final Duration RETRY_WINDOW = Duration.ofMinutes(10);
+
+    /** Requests wait for an import, so these two bound what it reads before {@link #RETRY_WINDOW}. */
+    private static final long MAX_OLDER_ENTRY_COUNT = 1_000_000;
+
+    private static final Duration MAX_OLDER_READ_TIME = Duration.ofSeconds(30);
 
     private static final Logger LOG = LoggerFactory.getLogger(ForeignEntries.class);
     /** A queue that has been empty for this long is the standby's. */
@@ -56,7 +65,13 @@ final class ForeignEntries {
      */
     private final Bytes followStartKey;
 
+    /** Is stored while the current numbering has sent nothing, and needs an import before it does. */
+    private final Bytes pendingKey;
+
     private volatile boolean hasEntries;
+    private volatile boolean isImportPending;
+    /** The tree size before this process's first numbering, or -1. A failover peer skips nothing after it, whatever its clock says. */
+    private volatile long startTreeSize = -1;
 
     ForeignEntries(StoreContext context, ProducerStream stream, ShardQueue queue, RetryScope scope) {
         this.context = context;
@@ -67,7 +82,9 @@ final class ForeignEntries {
         shard = queue.getShard();
         endKey = Progress.encodeKey("imported-end", queue.getSpool(), shard);
         followStartKey = Progress.encodeKey("follow-start", queue.getSpool(), shard);
+        pendingKey = Progress.encodeKey("import-pending", queue.getSpool(), shard);
         hasEntries = readImportedEnd() > 0;
+        isImportPending = database.find(Table.DEFAULT, pendingKey) != null;
         if (queue.isSavedAt(queue.getDurableEnd()) || database.findNumber(followStartKey) == 0) {
             database.write(batch -> batch.putNumber(followStartKey, System.currentTimeMillis()));
         }
@@ -90,26 +107,49 @@ final class ForeignEntries {
         return key.length() == SpooledSeal.SALT_LENGTH;
     }
 
-    /** Must precede the first transmission of the queue's first entry. */
-    void importPredecessors() throws IOException, InterruptedException {
-        if (scope != RetryScope.PREDECESSOR || database.find(Table.DEFAULT, endKey) != null) {
-            return;
-        }
+    boolean isImportPending() {
+        return isImportPending;
+    }
+
+    /** Must precede the next transmission if {@link #isImportPending}. */
+    void finishPendingImport() throws IOException, InterruptedException {
         try {
-            Set<ProducerId> producers =
-                    new HashSet<>(stream.fetchReservedProducers(shard).get());
-            producers.removeIf(producer ->
-                    !producer.equals(stream.getId()) && context.producers().isCurrent(producer));
-            storeImportedEnd(producers.isEmpty() ? 0 : importRecentEntries(producers));
-            database.sync();
+            importEntries(scope == RetryScope.FAILOVER_PEER, _ -> {});
         } catch (ExecutionException | VerificationException e) {
             throw new IOException("cannot read the entries of this member's other gateways: " + e.getMessage(), e);
         }
+        database.write(batch -> batch.delete(Table.DEFAULT, pendingKey));
+        database.sync();
+        isImportPending = false;
     }
 
-    /** Must precede each numbering that does not continue this store's own entries, and follow the query of its start. */
-    void importPeer() throws IOException, VerificationException, InterruptedException {
-        storeImportedEnd(importRecentEntries(Set.of(stream.getId())));
+    /** Returns the argument of {@link #startFollowing}. It must precede the query of a numbering's start. */
+    long fetchStartTreeSize() throws IOException, VerificationException, InterruptedException {
+        return scope != RetryScope.FAILOVER_PEER || startTreeSize >= 0
+                ? startTreeSize
+                : context.client().fetchCheckpoint(shard).checkpoint().treeSize();
+    }
+
+    void startFollowing(long treeSize) {
+        startTreeSize = treeSize;
+    }
+
+    /**
+     * Must precede each numbering that does not continue this store's own last entry, and follow the query of its start. {@code visitor}
+     * gets the leaves of the imported producers in log order.
+     */
+    void importBeforeNumbering(Consumer<Leaf> visitor)
+            throws IOException, VerificationException, ExecutionException, InterruptedException {
+        if (scope == RetryScope.OWN_STORE) {
+            return;
+        }
+        boolean isIdle = queue.isSavedAt(queue.getDurableEnd());
+        importEntries(true, visitor);
+        if (isIdle) {
+            // The gateway that this one replaces may go on under another producer, which no conflict reveals.
+            database.write(batch -> batch.put(Table.DEFAULT, pendingKey, Bytes.EMPTY));
+            isImportPending = true;
+        }
     }
 
     /** Imports the peer's entries while this gateway has none, so that a takeover has little left to read. */
@@ -118,7 +158,7 @@ final class ForeignEntries {
             long idleEnd = queue.getDurableEnd();
             Thread.sleep(IDLE_TIME);
             try {
-                if (queue.isSavedAt(idleEnd)) {
+                if (startTreeSize >= 0 && queue.isSavedAt(idleEnd)) {
                     followPeer(idleEnd);
                 }
             } catch (IOException | VerificationException e) {
@@ -128,33 +168,83 @@ final class ForeignEntries {
     }
 
     private void followPeer(long idleEnd) throws IOException, VerificationException, InterruptedException {
-        try (LogReader reader =
-                context.client().read(shard, ReadOptions.from(findFirstIndex()).withFollow())) {
+        try (LogReader reader = openReader(ReadOptions.from(findFirstIndex()).withFollow())) {
             // A page that is read before the queue's next entry is durable has none of this gateway's own.
             for (List<LogEntry> page = reader.readNext(); queue.isSavedAt(idleEnd); page = reader.readNext()) {
-                storeEntries(page, Set.of(stream.getId()));
+                // The peer may have another credential.
+                storeEntries(
+                        page,
+                        producer -> producer.member() == stream.getId().member()
+                                && producer.stream() == stream.getId().stream(),
+                        _ -> {});
                 storeImportedEnd(page.getLast().getIndex() + 1);
             }
         }
     }
 
-    /** Returns the index up to which it has read. */
-    private long importRecentEntries(Set<ProducerId> producers)
-            throws IOException, VerificationException, InterruptedException {
+    /** Imports the entries of all the member's gateways, and with {@code readsOlder} also those before {@link #RETRY_WINDOW}. */
+    private void importEntries(boolean readsOlder, Consumer<Leaf> visitor)
+            throws IOException, VerificationException, ExecutionException, InterruptedException {
+        Set<ProducerId> producers =
+                new HashSet<>(stream.fetchReservedProducers(shard).get());
+        producers.removeIf(producer ->
+                !producer.equals(stream.getId()) && context.producers().isCurrent(producer));
+        if (producers.isEmpty()) {
+            return;
+        }
         long endIndex = findFirstIndex();
-        try (LogReader reader = context.client().read(shard, ReadOptions.from(endIndex))) {
+        long knownEnd = readKnownEnd();
+        // A new store has promised nothing about the time before its first start.
+        boolean isComplete = !readsOlder || importOlderEntries(knownEnd, endIndex, producers, visitor) || knownEnd == 0;
+        try (LogReader reader = openReader(ReadOptions.from(endIndex))) {
             for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
-                storeEntries(page, producers);
+                storeEntries(page, producers::contains, visitor);
                 endIndex = page.getLast().getIndex() + 1;
             }
         } catch (PrunedException e) {
-            String detail = "shard " + shard + " no longer shows the recent entries of this member's other gateway";
-            LOG.warn("{}, so a retry of one is saved again: {}", detail, e.getMessage());
+            LOG.debug("Shard {}: the recent entries are pruned", shard, e);
+            isComplete = false;
+        }
+        if (!isComplete) {
+            String detail = "some entries that this member's other gateways may have saved in shard " + shard
+                    + " are pruned, or too old to read";
+            LOG.warn("A retry may be saved again, because {}", detail);
             if (scope == RetryScope.FAILOVER_PEER) {
                 context.gaps().requestGap(Cause.POSSIBLE_DUPLICATE, detail);
             }
         }
-        return endIndex;
+        storeImportedEnd(endIndex);
+    }
+
+    /** Imports the last of the entries from {@code firstIndex} up to {@code endIndex}, and returns whether those were all. */
+    private boolean importOlderEntries(long firstIndex, long endIndex, Set<ProducerId> producers, Consumer<Leaf> visitor)
+            throws IOException, VerificationException, InterruptedException {
+        long nextIndex = Math.max(firstIndex, endIndex - MAX_OLDER_ENTRY_COUNT);
+        boolean isComplete = nextIndex == firstIndex;
+        long deadlineNanos = System.nanoTime() + MAX_OLDER_READ_TIME.toNanos();
+        try (LogReader reader = openReader(ReadOptions.from(nextIndex))) {
+            while (nextIndex < endIndex) {
+                List<LogEntry> page = System.nanoTime() - deadlineNanos < 0 ? reader.readNext() : List.of();
+                if (page.isEmpty()) {
+                    return false;
+                }
+                page = page.subList(0, (int) Math.min(page.size(), endIndex - nextIndex));
+                storeEntries(page, producers::contains, visitor);
+                nextIndex = page.getLast().getIndex() + 1;
+            }
+        } catch (PrunedException | UnavailableException e) {
+            // An outage of the whole shard fails here, and is retried. One of its old history must not stop the appends.
+            var _ = context.client().fetchCheckpoint(shard);
+            LOG.debug("Shard {}: cannot read the entries from index {}", shard, nextIndex, e);
+            return false;
+        }
+        return isComplete;
+    }
+
+    private LogReader openReader(ReadOptions options) throws IOException, VerificationException {
+        LogReader reader = context.client().read(shard, options);
+        reader.limitDataToMember(stream.getId().member());
+        return reader;
     }
 
     private long findFirstIndex() throws IOException, VerificationException, InterruptedException {
@@ -162,7 +252,12 @@ final class ForeignEntries {
         if (discardIndexesOfLostLog()) {
             windowIndex = findWindowIndex();
         }
-        return Math.max(windowIndex, Math.max(readImportedEnd(), queue.readAppendedEnd()));
+        return Math.max(startTreeSize < 0 ? windowIndex : Math.min(windowIndex, startTreeSize), readKnownEnd());
+    }
+
+    /** Returns the index before which the log has nothing more to import. */
+    private long readKnownEnd() {
+        return Math.max(readImportedEnd(), queue.readAppendedEnd());
     }
 
     private long findWindowIndex() throws IOException, VerificationException, InterruptedException {
@@ -190,12 +285,14 @@ final class ForeignEntries {
     }
 
     /** Returns once they are durable. */
-    private void storeEntries(List<LogEntry> page, Set<ProducerId> producers) {
+    private void storeEntries(List<LogEntry> page, Predicate<ProducerId> isImported, Consumer<Leaf> visitor) {
         List<CompletableFuture<Receipt>> results = new ArrayList<>();
         for (LogEntry entry : page) {
-            Bytes salt = producers.contains(entry.getLeaf().producer())
-                    ? SpooledSeal.findSalt(new Entry(entry.getLeaf().key(), entry.getData()))
-                    : null;
+            if (!isImported.test(entry.getLeaf().producer())) {
+                continue;
+            }
+            visitor.accept(entry.getLeaf());
+            Bytes salt = SpooledSeal.findSalt(new Entry(entry.getLeaf().key(), entry.getData()));
             if (salt != null) {
                 Bytes value = new Encoder(10)
                         .writeU16(shard)

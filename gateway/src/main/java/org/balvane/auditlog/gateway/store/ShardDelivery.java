@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.store;
 
+import org.balvane.auditlog.format.Leaf;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -140,8 +142,8 @@ final class ShardDelivery implements Delivery.Store {
 
     @Override
     public @Nullable Entry loadEntry(long number) throws IOException, InterruptedException {
-        if (number == 0) {
-            importPredecessors();
+        if (foreignEntries.isImportPending()) {
+            finishPendingImport();
         }
         SpooledEntry spooled = queue.readEntry(number);
         Receipt foreignReceipt = foreignEntries.findReceipt(spooled.entry());
@@ -150,10 +152,10 @@ final class ShardDelivery implements Delivery.Store {
     }
 
     /** The producer has sent nothing yet, so it cannot say why the entries wait. */
-    private void importPredecessors() throws IOException, InterruptedException {
+    private void finishPendingImport() throws IOException, InterruptedException {
         queue.setProblem(() -> " (" + importProblem + ")");
         try {
-            foreignEntries.importPredecessors();
+            foreignEntries.finishPendingImport();
         } catch (IOException e) {
             importProblem = String.valueOf(e.getMessage());
             throw e;
@@ -362,15 +364,23 @@ final class ShardDelivery implements Delivery.Store {
         StoreTag tag =
                 Objects.requireNonNullElseGet(StoreTag.find(database, spool, shard), context.continuity()::createTag);
         long nonce = tag.generateNonce();
-        ProducerState state = stream.fetchSessionStart(shard, nonce).get();
+        ProducerState state;
         try {
-            if (scope != RetryScope.FAILOVER_PEER) {
+            long treeSize = foreignEntries.fetchStartTreeSize();
+            state = stream.fetchSessionStart(shard, nonce).get();
+            Consumer<Leaf> leafCheck = _ -> {};
+            if (scope == RetryScope.FAILOVER_PEER) {
+                leafCheck = context.continuity().checkSharedProducer(spool, shard, stored, stream.getId(), state);
+            } else {
                 context.continuity().checkOwnProducer(shard, stored, stream.getId(), state);
-            } else if (stored == null
-                    ? state.nextSequence() > 0
-                    : !stored.state().equalsIgnoringNonce(state)) {
-                foreignEntries.importPeer();
             }
+            if (stored == null
+                    || !stored.producer().equals(stream.getId())
+                    || !stored.state().equalsIgnoringNonce(state)) {
+                queue.setProblem(() -> " (" + importProblem + ")");
+                foreignEntries.importBeforeNumbering(leafCheck);
+            }
+            foreignEntries.startFollowing(treeSize);
         } catch (IOException | VerificationException e) {
             throw new ExecutionException(e);
         }

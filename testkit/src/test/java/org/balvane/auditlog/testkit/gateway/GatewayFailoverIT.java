@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.apache.commons.io.file.PathUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -275,6 +277,85 @@ final class GatewayFailoverIT {
                     .isEqualTo(201);
             assertThat(replacement.readOwnEntries(KEY)).containsExactly("first", "first");
         }
+    }
+
+    @Test
+    void restoredAndAdditionalStoresRecognizeARetry() throws Exception {
+        long index;
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
+            index = saveEntryAfterBackup(gateway, "retried");
+            assertThat(saveEntry(new AtomicReference<>(gateway.start()), "retried")).isEqualTo(index);
+        }
+        try (GatewayProcess replacement = new GatewayProcess(cluster, 0, "data_directory = 'new'")
+                .declareNewStore(true)
+                .start()) {
+            assertThat(saveEntry(new AtomicReference<>(replacement), "retried")).isEqualTo(index);
+        }
+    }
+
+    @Test
+    void gatewayOfAPairReportsItsRestoredAndItsLostStore() throws Exception {
+        try (GatewayProcess primary = createGateway(0, "primary").start()) {
+            long index = saveEntryAfterBackup(primary, "retried");
+            assertThat(saveEntry(new AtomicReference<>(primary.start()), "retried")).isEqualTo(index);
+            waitUntil("the restore has a gap entry", () -> countLostStores(primary) == 1);
+
+            primary.kill();
+            ClusterGenerator.deleteTree(primary.getFile("gateway-data"));
+            primary.start();
+            waitUntil("the loss has a gap entry", () -> countLostStores(primary) == 2);
+        }
+    }
+
+    @Test
+    void standbyRecognizesAnOldRetryUnderANewCredential() throws Exception {
+        ExternalPrograms.requireProgram("cc", "gcc");
+        Shim shim = new Shim(root.resolve("shim"), 1);
+        try (GatewayProcess primary = createGateway(0, "primary").start();
+                GatewayProcess standby = createGateway(1, "standby").start()) {
+            saveEntry(new AtomicReference<>(standby), "first");
+            standby.kill();
+            long index = saveEntry(new AtomicReference<>(primary), "retried");
+            primary.kill();
+            waitUntilLogTimePassesAllEntries();
+            Path clientFile = root.resolve("client-7/client.toml");
+            Auditlog.runSuccessfully(
+                    "member",
+                    "client",
+                    "--directory",
+                    cluster.getDirectory().getMember(0).path(),
+                    "--genesis",
+                    cluster.getDirectory().getGenesisFile(),
+                    "--number",
+                    7,
+                    "--output",
+                    clientFile);
+            shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
+
+            try (GatewayProcess renewed =
+                    new GatewayProcess(cluster, 1, "client = '" + clientFile + "'").start(shim.getCommandPrefix(0))) {
+                assertThat(saveEntry(new AtomicReference<>(renewed), "retried")).isEqualTo(index);
+            }
+        }
+    }
+
+    /** Leaves {@code gateway} stopped, with the data directory from before the entry {@code text}, whose index it returns. */
+    private long saveEntryAfterBackup(GatewayProcess gateway, String text) throws Exception {
+        Path data = gateway.getFile("gateway-data");
+        saveEntry(new AtomicReference<>(gateway), "before the backup");
+        gateway.kill();
+        PathUtils.copyDirectory(data, root.resolve("backup"));
+        long index = saveEntry(new AtomicReference<>(gateway.start()), text);
+        gateway.kill();
+        ClusterGenerator.deleteTree(data);
+        Files.move(root.resolve("backup"), data);
+        return index;
+    }
+
+    private static long countLostStores(GatewayProcess gateway) throws Exception {
+        return gateway.readOwnEntries("auditlog:gap").stream()
+                .filter(gap -> gap.contains("store_lost"))
+                .count();
     }
 
     @Test
