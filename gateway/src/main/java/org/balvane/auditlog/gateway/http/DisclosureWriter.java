@@ -135,6 +135,10 @@ public final class DisclosureWriter {
         receipts.forEach(receipt -> missing.put(receipt.index(), receipt));
         Receipt last =
                 receipts.stream().max(Comparator.comparingLong(Receipt::index)).orElseThrow();
+        // The spools have their own client, so this one may not have seen the receipt's epoch.
+        if (last.certified().checkpoint().epoch() > client.getConfigurations().getEpoch()) {
+            var _ = client.fetchCheckpoint(last.getShard());
+        }
         List<Bytes> storedEntries = new ArrayList<>();
         while (!missing.isEmpty()) {
             long firstIndex = missing.firstKey();

@@ -34,7 +34,6 @@ final class DisclosedAppendIT {
     static void startGateway() throws Exception {
         cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 2, LaunchHooks.NONE);
         genesisFile = Files.copy(cluster.getDirectory().getGenesisFile(), root.resolve("genesis.json"));
-        GatewayEpochIT.activateNextEpoch(cluster, root, "--revoke=3:9");
         gateway = new GatewayProcess(
                         cluster,
                         0,
@@ -42,6 +41,8 @@ final class DisclosedAppendIT {
                         "callers = [{name = 'shipper', token_file = 'shipper.token', permissions = ['append'],"
                                 + " fhir_base = 'https://ehr.example.org/fhir'}]")
                 .start();
+        // The running gateway's reading client has not seen this epoch.
+        GatewayEpochIT.activateNextEpoch(cluster, root, "--revoke=3:9");
     }
 
     @AfterAll
