@@ -74,6 +74,17 @@ final class DirectoryWatcher {
         unusedDescriptors.forEach(inotify::removeWatch);
     }
 
+    synchronized void unsubscribe(UnscannedFiles subscriber) {
+        Set<Integer> unusedDescriptors = listDescriptors();
+        descriptorsBySubscriber.remove(subscriber);
+        componentsBySubscriber.remove(subscriber);
+        unwatchedNamesBySubscriber.remove(subscriber);
+        unusedDescriptors.removeAll(listDescriptors());
+        if (inotify != null) {
+            unusedDescriptors.forEach(inotify::removeWatch);
+        }
+    }
+
     /**
      * Only its ancestors show a directory that comes and goes between two polls. The names in those that cannot be watched are added
      * to {@code unwatchedNames}.

@@ -51,6 +51,7 @@ final class FileFollower {
     private final SourceWatch watch;
     private final DirectoryWatcher directoryWatcher;
     private final UnscannedFiles unscannedFiles;
+    private final LinkTargets linkTargets;
     private final ScanHistory scanHistory;
     private final LegacyCursors legacyCursors;
     /** One for each stored cursor. */
@@ -82,6 +83,7 @@ final class FileFollower {
         this.context = context;
         this.directoryWatcher = directoryWatcher;
         unscannedFiles = new UnscannedFiles(directory::isSourceName);
+        linkTargets = new LinkTargets(directory, directoryWatcher);
         context.metrics().addSource(source.name());
         watch = new SourceWatch(context, source.name(), TYPE);
         scanHistory = new ScanHistory(context, source.name());
@@ -194,8 +196,10 @@ final class FileFollower {
         } catch (IOException e) {
             problems.add("cannot watch " + directory.getPath() + " for short-lived files: " + e.getMessage());
         }
+        linkTargets.watchTargets(problems::add);
         directoryWatcher.deliverEvents();
         unscannedFiles.beginScan();
+        linkTargets.beginScan();
         try {
             SourceDirectory.Scan scan = directory.scanFiles(watch.getFirstMillis(), names::contains);
             scan.files().forEach(listing -> inodes.remove(listing.identity().inode()));
@@ -210,7 +214,9 @@ final class FileFollower {
                 return null;
             }
             directoryWatcher.deliverEvents();
-            scanHistory.recordScan(scan, watch.recordWatching(), unscannedFiles.finishScan(scan));
+            boolean hasMissedFile = linkTargets.finishScan(scan, problems::add);
+            hasMissedFile |= unscannedFiles.finishScan(scan);
+            scanHistory.recordScan(scan, watch.recordWatching(), hasMissedFile);
             return scan;
         } catch (IOException e) {
             problems.add(SourceDirectory.describeError(directory.getPath(), e));

@@ -15,6 +15,8 @@ final class ScanHistory {
     private final String source;
     private SourceDirectory.@Nullable Scan previous;
     private long previousStallCount;
+    /** The start of the scan before {@link #previous}. A file that is moved away during a scan is reported only by the next. */
+    private long earlierStartMillis;
 
     ScanHistory(SourceContext context, String source) {
         this.context = context;
@@ -30,10 +32,11 @@ final class ScanHistory {
             new SourceBatch(context, source)
                     .addGap(
                             Cause.NOT_WATCHING,
-                            previous.startMillis(),
+                            hasMissedFile ? earlierStartMillis : previous.startMillis(),
                             "an interval between scans in which files may have been deleted or truncated")
                     .submit();
         }
+        earlierStartMillis = (previous == null ? scan : previous).startMillis();
         previous = scan;
     }
 

@@ -39,9 +39,10 @@ public final class SourceDirectory {
     /**
      * @param files oldest first, with one name per file
      * @param problemsByName the entries whose attributes are unreadable or unusable
+     * @param links the matching names that are symbolic links, also if their target is missing
      * @param modifiedTime that of the directory, which changes when a file is created, renamed or deleted
      */
-    record Scan(List<FileListing> files, Map<String, String> problemsByName, FileTime modifiedTime, long startMillis) {}
+    record Scan(List<FileListing> files, Map<String, String> problemsByName, List<Path> links, FileTime modifiedTime, long startMillis) {}
 
     private final Path directory;
     private final FileSource source;
@@ -150,6 +151,7 @@ public final class SourceDirectory {
         boolean hasBirthTimes = !own.creationTime().equals(own.lastModifiedTime());
         Map<FileListing.Identity, FileListing> files = new HashMap<>();
         Map<String, String> problemsByName = new TreeMap<>();
+        List<Path> links = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
             for (Path path : paths) {
                 String name = String.valueOf(path.getFileName());
@@ -157,6 +159,9 @@ public final class SourceDirectory {
                 boolean isRotated = isRotatedName(name);
                 if (!matches && !isRotated && !extraNames.test(name)) {
                     continue;
+                }
+                if (matches && Files.isSymbolicLink(path)) {
+                    links.add(path);
                 }
                 try {
                     FileListing listing = findListing(
@@ -177,6 +182,7 @@ public final class SourceDirectory {
         return new Scan(
                 files.values().stream().sorted(FileListing.OLDEST_FIRST).toList(),
                 problemsByName,
+                links,
                 own.lastModifiedTime(),
                 startMillis);
     }

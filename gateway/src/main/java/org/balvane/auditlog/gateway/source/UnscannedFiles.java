@@ -81,12 +81,19 @@ final class UnscannedFiles {
      * Returns whether records may have been removed, since the previous call, from a file that neither {@code scan} nor an
      * earlier one listed. The events up to the end of {@code scan} must have been delivered.
      */
-    synchronized boolean finishScan(SourceDirectory.Scan scan) {
+    boolean finishScan(SourceDirectory.Scan scan) {
+        Map<String, Long> sizesByName = new HashMap<>();
+        scan.files().forEach(listing -> sizesByName.put(listing.getName(), listing.size()));
+        return finishScan(sizesByName);
+    }
+
+    /** Like {@link #finishScan(SourceDirectory.Scan)}, for a scan that has listed the files of {@code sizesByName}. */
+    synchronized boolean finishScan(Map<String, Long> sizesByName) {
         boolean result = hasMissedFile
                 || movedByCookie.values().stream().anyMatch(file -> file.precedesScan && file.isUnscanned);
-        for (FileListing listing : scan.files()) {
-            FileState file = unscannedByName.get(listing.getName());
-            result |= file != null && file.precedesScan && file.wasWrittenBeforeScan && listing.size() == 0;
+        for (Map.Entry<String, Long> listed : sizesByName.entrySet()) {
+            FileState file = unscannedByName.get(listed.getKey());
+            result |= file != null && file.precedesScan && file.wasWrittenBeforeScan && listed.getValue() == 0;
         }
         unscannedByName.values().removeIf(file -> file.precedesScan);
         movedByCookie.values().removeIf(file -> file.precedesScan);

@@ -90,6 +90,22 @@ class UnscannedFilesIT {
     }
 
     @Test
+    void reportsTheTargetOfALinkThatRotatesTwice() throws Exception {
+        FollowedSource source = startSource();
+        Path target = Files.createDirectory(root.resolve("target")).resolve("0.log");
+        Files.createSymbolicLink(source.getFile("b.log"), Files.writeString(target, "second\n"));
+        gateway.expectEntries(source.name(), List.of("first", "second"));
+
+        changeBetweenPolls(() -> {
+            Files.move(target, target.resolveSibling("0.log.1"));
+            Files.move(Files.writeString(target, "lost\n"), target.resolveSibling("0.log.2"));
+            Files.writeString(target, "third\n");
+        });
+
+        expectGapEntry(source, List.of("first", "second", "third"));
+    }
+
+    @Test
     void reportsANewFileThatIsEmptied() throws Exception {
         FollowedSource source = startSource();
 
