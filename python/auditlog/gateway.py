@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import random
 import ssl
 import time
@@ -80,6 +81,7 @@ class Gateway:
             self._connection = http.client.HTTPConnection(parts.netloc)
         else:
             raise ValueError(f"url is {url!r}; expected https, or http with one of the hosts {_LOOPBACK_HOSTS}")
+        self._process_id = os.getpid()
         self._base_path = parts.path.rstrip("/")
         self._authorization = "Bearer " + token.removeprefix("\ufeff").strip()
         self._timeout_seconds = timeout_seconds
@@ -176,6 +178,10 @@ class Gateway:
             backoff_seconds = min(2 * backoff_seconds, _MAX_DELAY_SECONDS)
 
     def _prepare_connection(self, timeout_seconds: float) -> None:
+        if self._process_id != os.getpid():
+            # The parent of a fork still uses the socket. Closing this copy sends nothing, even with TLS.
+            self.close()
+            self._process_id = os.getpid()
         self._connection.timeout = timeout_seconds
         if self._connection.sock is None:
             self._connection.connect()

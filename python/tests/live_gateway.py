@@ -86,6 +86,19 @@ class LiveGatewayTest(unittest.TestCase):
         saved = self.gateway.append_bundle(json.dumps(bundle, indent=2))
         self.assertEqual([item.key for item in saved], [b"Patient/a", b"Patient/b"])
 
+    def test_a_forked_process_does_not_share_the_connection(self) -> None:
+        self.gateway.append_record("parent")
+        parent_address = self.gateway._connection.sock.getsockname()
+        if (process_id := os.fork()) == 0:
+            try:
+                self.gateway.append_record("child")
+                os._exit(self.gateway._connection.sock.getsockname() == parent_address)
+            finally:
+                os._exit(2)
+        self.assertEqual(os.waitpid(process_id, 0)[1], 0)
+        self.assertEqual(self.gateway.append_record("parent again").data, b"parent again")
+        self.assertEqual(self.gateway._connection.sock.getsockname(), parent_address)
+
     def test_a_lost_response_and_a_proxy_error_save_nothing_twice(self) -> None:
         responses: list[tuple[int, bytes]] = []
 
