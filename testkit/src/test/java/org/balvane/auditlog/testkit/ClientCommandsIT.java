@@ -173,6 +173,18 @@ final class ClientCommandsIT {
     }
 
     @Test
+    void anIdTellsAppendsWithEqualInputAndOneReceiptsFileApart() throws Exception {
+        Path input = writeInput("a\n");
+        for (String id : List.of("monday", "monday", "tuesday", "tuesday")) {
+            append(input, "--resume", "--id", id).expectExitCode(0);
+        }
+        assertThat(resumeAppend(input).expectExitCode(2).errors()).contains("it had --id tuesday");
+
+        assertThat(readLog()).containsExactly("a", "a");
+        assertThat(directory.resolve("receipts.jsonl.~1~")).content().hasLineCount(1);
+    }
+
+    @Test
     void badInputChangesNothing() throws Exception {
         Path oversized = writeInput("a\n" + "x".repeat(Limits.MAX_ENTRY_BYTES + 1) + "\nb\n");
         assertThat(append(oversized).expectExitCode(2).errors()).contains("line 2", "262144");

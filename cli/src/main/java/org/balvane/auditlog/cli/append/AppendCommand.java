@@ -64,7 +64,7 @@ public final class AppendCommand implements Callable<Integer> {
     @Option(
             names = "--id",
             paramLabel = "ID",
-            description = "Identifies an append whose receipts go to a pipe or device.")
+            description = "Identifies the append, if its receipts go to a pipe, a device or a file that other appends use too.")
     @Nullable
     String id;
 
@@ -151,7 +151,7 @@ public final class AppendCommand implements Callable<Integer> {
                         acquirePipeState(receipts, client.getConfig().getLockDirectory(), keyBytes, storedKey);
                 ResumeState state = new ResumeState(
                         pipe == null
-                                ? receipts.selectResumeFiles(getStartMode(), getErrors())
+                                ? receipts.selectResumeFiles(getStartMode(), id, getErrors())
                                 : new ResumeFiles(pipe.file()),
                         pipe != null,
                         client.getConfigurations().getOrigin(shard),
@@ -205,8 +205,7 @@ public final class AppendCommand implements Callable<Integer> {
                     : PipeState.acquireNamed(clientDirectory, id, getStartMode());
         }
         if (id != null) {
-            throw new FormatException(
-                    "--id is for receipts on a pipe or device; " + receiptsFile + " identifies this append");
+            PipeState.checkId(id);
         }
         return null;
     }

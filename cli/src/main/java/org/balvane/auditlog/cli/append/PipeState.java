@@ -32,11 +32,15 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
     /** Such a file has a generated id. Once it is not empty, only {@code --id} selects its append. */
     private static final String UNNAMED_SUFFIX = ".append";
 
-    /** Locks the append with {@code id}. */
-    static PipeState acquireNamed(Path clientDirectory, String id, StartMode mode) throws IOException {
+    static void checkId(String id) {
         if (!ID.matcher(id).matches()) {
             throw new FormatException("--id is '" + id + "'; expected a match of " + ID);
         }
+    }
+
+    /** Locks the append with {@code id}. */
+    static PipeState acquireNamed(Path clientDirectory, String id, StartMode mode) throws IOException {
+        checkId(id);
         Path directory = createDirectory(clientDirectory);
         try (FileChannel _ = lockDirectory(directory)) {
             Path unnamed = directory.resolve(id + UNNAMED_SUFFIX);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.append;
 
+import java.util.Objects;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,9 +52,25 @@ final class ReceiptOutput implements Closeable {
         return isRegular;
     }
 
-    /** Returns the resume files of this regular file. They hold an earlier append only for {@link StartMode#RESUME}. */
-    ResumeFiles selectResumeFiles(StartMode mode, PrintWriter errors) throws IOException {
+    /**
+     * Returns the resume files of this regular file. They hold an earlier append only for {@link StartMode#RESUME}, and only if that had
+     * the same {@code id}.
+     */
+    ResumeFiles selectResumeFiles(StartMode mode, @Nullable String id, PrintWriter errors) throws IOException {
         ResumeFiles files = new ResumeFiles(file);
+        String earlierId = files.readId();
+        boolean isOtherAppend = mode == StartMode.RESUME && !Objects.equals(id, earlierId);
+        if (isOtherAppend && id == null && Files.exists(files.getMarker())) {
+            throw ResumeState.createMismatch("it had --id " + earlierId);
+        }
+        prepareFiles(files, isOtherAppend ? StartMode.NEW : mode, errors);
+        if (id != null && Files.notExists(files.getMarker())) {
+            files.writeId(id);
+        }
+        return files;
+    }
+
+    private void prepareFiles(ResumeFiles files, StartMode mode, PrintWriter errors) throws IOException {
         if (mode == StartMode.RESUME) {
             if (channel.size() > 0 && Files.notExists(files.getMarker())) {
                 throw ResumeState.createMismatch(files.getMarker() + " is missing, so its input cannot be compared");
@@ -67,7 +84,6 @@ final class ReceiptOutput implements Closeable {
                     + " append; nothing was appended. Give --resume to continue it with the same input, or --new or"
                     + " another --receipts file for another append");
         }
-        return files;
     }
 
     /** Returns the next earlier receipt, or null at the end or at a torn line. A replay obtains the rest again. */

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.append;
 
+import org.balvane.auditlog.format.json.TextFiles;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +15,7 @@ import org.balvane.auditlog.format.json.Json;
 record ResumeFiles(Path base) {
     /** The others count only beside the marker, so it is moved and deleted first. Only earlier releases wrote the last two. */
     private static final List<String> SUFFIXES =
-            List.of(".resume", ".resume-input", ".resume-numberings", ".resume-sample", ".resume-abandoned");
+            List.of(".resume", ".resume-input", ".resume-numberings", ".resume-id", ".resume-sample", ".resume-abandoned");
 
     Path getMarker() {
         return addSuffix(SUFFIXES.get(0));
@@ -24,6 +27,21 @@ record ResumeFiles(Path base) {
 
     Path getLaterNumberings() {
         return addSuffix(SUFFIXES.get(2));
+    }
+
+    /** Returns the {@code --id} of the append in a receipts file, or null if it has none. */
+    @Nullable
+    String readId() throws IOException {
+        try {
+            return TextFiles.read(addSuffix(SUFFIXES.get(3))).toUtf8().strip();
+        } catch (NoSuchFileException _) {
+            return null;
+        }
+    }
+
+    /** Must precede the marker. */
+    void writeId(String id) throws IOException {
+        AtomicFiles.write(addSuffix(SUFFIXES.get(3)), id + "\n");
     }
 
     /** Returns whether an append has submitted a record, and has not completed since. Release 0.2.0 kept no journal. */
