@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -85,12 +86,12 @@ public final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException, VerificationException, InterruptedException, ExecutionException {
         try (LogSource source = sourceOptions.openSource();
                 FileChannel lock = FileChannel.open(
-                        Path.of(cursorFile + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                        Path.of(cursorFile + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new CommandException(ExitCode.UNAVAILABLE, "another export uses " + cursorFile);
             }
             KeyRing keys = sourceOptions.openKeys(source);
-            try (ExportOutput output = new ExportOutput(cursorFile, loadCursor(source))) {
+            try (ExportOutput output = new ExportOutput(cursorFile, lock, loadCursor(source))) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(output)));
                 exportShards(source, keys, output);
             }
@@ -99,9 +100,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private ExportCursor loadCursor(LogSource source) throws IOException, VerificationException, InterruptedException {
-        ExportCursor cursor = Files.exists(cursorFile)
-                ? ExportCursor.read(cursorFile, source.getConfigurations())
-                : ExportCursor.createStart(source.fetchConfigurations(0, Integer.MAX_VALUE), selectMember(source));
+        ExportCursor cursor = readOrCreateCursor(source);
         if (member != null
                 && !member.equals(cursor.memberName())
                 && !member.equals(Integer.toString(cursor.member()))) {
@@ -123,6 +122,22 @@ public final class ExportCommand implements Callable<Integer> {
                 }
                 cursor = cursor.withPosition(shard, new Position(firstIndex, chain.getEpoch()));
             }
+        }
+        return cursor;
+    }
+
+    private ExportCursor readOrCreateCursor(LogSource source) throws IOException, VerificationException, InterruptedException {
+        ExportCursor cursor;
+        try {
+            cursor = ExportCursor.read(cursorFile, source.getConfigurations());
+        } catch (NoSuchFileException _) {
+            return ExportCursor.createStart(source.fetchConfigurations(0, Integer.MAX_VALUE), selectMember(source));
+        }
+        // The filter would pass no entry, and the cursor would skip them all.
+        if (!cursor.namesMemberOf(source.getConfigurations())
+                && !cursor.namesMemberOf(source.fetchConfigurations(0, Integer.MAX_VALUE))) {
+            throw new FormatException(cursorFile + ": member_name is '" + cursor.memberName() + "', but member "
+                    + cursor.member() + " has not had that name in any known epoch");
         }
         return cursor;
     }

@@ -51,6 +51,12 @@ record ExportCursor(int version, String genesisHash, int member, String memberNa
         return cursor;
     }
 
+    boolean namesMemberOf(ConfigurationChain chain) {
+        return IntStream.rangeClosed(0, chain.getEpoch())
+                .mapToObj(epoch -> chain.getConfiguration(epoch).members())
+                .anyMatch(members -> member >= 0 && member < members.size() && members.get(member).name().equals(memberName));
+    }
+
     ExportCursor withPosition(int shard, Position position) {
         List<Position> changed = new ArrayList<>(positions);
         changed.set(shard, position);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.IOException;
@@ -18,27 +19,36 @@ import org.balvane.auditlog.format.json.Json;
 
 /** Prints pages of several shards, and saves a cursor that is never ahead of the output. Thread-safe. */
 final class ExportOutput implements Closeable {
-    private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
     /** How long the last save waits for a consumer that has stopped reading. */
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final Path cursorFile;
-    private final boolean isRegularFile = Files.isRegularFile(STANDARD_OUTPUT);
-    private final StandardOutput output = new StandardOutput();
+    /** Holds the size of the feed after its last complete line, for a run that may write but not read it. */
+    private final FileChannel sizeFile;
+
+    private final @Nullable FeedFile feed = Files.isRegularFile(FeedFile.STANDARD_OUTPUT) ? new FeedFile() : null;
+    private final StandardOutput pipe = new StandardOutput();
     private final ReentrantLock printLock = new ReentrantLock(true);
     private volatile ExportCursor printed;
+    private volatile long completeSize;
     private ExportCursor saved;
     private boolean isClosed;
 
     /** Saves {@code start}, so that an unwritable cursor file fails before any output. */
-    ExportOutput(Path cursorFile, ExportCursor start) throws IOException {
+    ExportOutput(Path cursorFile, FileChannel sizeFile, ExportCursor start) throws IOException {
         this.cursorFile = cursorFile;
+        this.sizeFile = sizeFile;
         Json.write(cursorFile, start);
         printed = start;
         saved = start;
-        if (isRegularFile && endsInsideLine()) {
-            // An earlier run was killed, and this run's first line must not continue its last.
-            output.write('\n');
+        if (feed != null) {
+            ByteBuffer size = ByteBuffer.allocate(Long.BYTES);
+            if (feed.endsInsideLine(sizeFile.read(size, 0) == Long.BYTES ? size.getLong(0) : 0)) {
+                // An earlier run was killed, and this run's first line must not continue its last.
+                feed.getOutput().write('\n');
+            }
+            completeSize = feed.readSize();
+            saveSize();
         }
     }
 
@@ -55,7 +65,11 @@ final class ExportOutput implements Closeable {
             }
             // A failed write may leave half a line, after which no other shard may print.
             isClosed = true;
-            new EntryPrinter(output, opener).print(entries);
+            if (feed == null) {
+                new EntryPrinter(pipe, opener).print(entries);
+            } else if (!entries.isEmpty()) {
+                printToFeed(feed, entries, opener);
+            }
             printed = printed.withPosition(shard, end);
             isClosed = false;
         } catch (StandardOutput.BrokenPipeException e) {
@@ -66,11 +80,27 @@ final class ExportOutput implements Closeable {
         }
     }
 
+    /** Returns once {@code entries} were in a file that still had the feed's name. */
+    private void printToFeed(FeedFile file, List<LogEntry> entries, Opener opener) throws IOException {
+        do {
+            if (file.isRotated()) {
+                file.reopenFile();
+            }
+            new EntryPrinter(file.getOutput(), opener).print(entries);
+        } while (file.isRotated());
+        completeSize = file.readSize();
+    }
+
+    private void saveSize() throws IOException {
+        sizeFile.write(ByteBuffer.allocate(Long.BYTES).putLong(0, completeSize), 0);
+    }
+
     synchronized void saveCursor() throws IOException {
         ExportCursor cursor = printed;
         if (!cursor.equals(saved)) {
-            if (isRegularFile) {
-                FileDescriptor.out.sync();
+            if (feed != null) {
+                feed.sync();
+                saveSize();
             }
             Json.write(cursorFile, cursor);
             saved = cursor;
@@ -92,15 +122,5 @@ final class ExportOutput implements Closeable {
             Thread.currentThread().interrupt();
         }
         saveCursor();
-    }
-
-    private static boolean endsInsideLine() throws IOException {
-        if (Files.size(STANDARD_OUTPUT) == 0 || !Files.isReadable(STANDARD_OUTPUT)) {
-            return false;
-        }
-        try (FileChannel channel = FileChannel.open(STANDARD_OUTPUT)) {
-            ByteBuffer lastByte = ByteBuffer.allocate(1);
-            return channel.read(lastByte, channel.size() - 1) == 1 && lastByte.get(0) != '\n';
-        }
     }
 }

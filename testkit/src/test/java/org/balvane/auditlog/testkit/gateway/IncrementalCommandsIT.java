@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.format.ExternalPrograms;
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -66,11 +68,18 @@ final class IncrementalCommandsIT {
             try {
                 List<String> lines = appendLines(cluster, 0, "b", 5);
                 GatewayProcess.waitUntil(
-                        "the new entries", () -> Files.readAllLines(feed).size() == lines.size());
+                        "the new entries", () -> Files.readAllLines(feed).size() == 5);
                 assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor)
                                 .expectExitCode(3)
                                 .errors())
                         .contains("another export");
+                assertThat(parseEntries(Files.readString(feed))).isEqualTo(lines);
+                for (String key : List.of("rotated", "rotated-again")) {
+                    Files.move(feed, root.resolve(key));
+                    Files.createFile(feed);
+                    lines = appendLines(cluster, 0, key, 1);
+                    GatewayProcess.waitUntil("the new feed has a line", () -> Files.readString(feed).endsWith("\n"));
+                }
                 terminated.destroy();
                 terminated.waitFor();
                 assertThat(parseEntries(Files.readString(feed))).isEqualTo(lines);
@@ -97,6 +106,15 @@ final class IncrementalCommandsIT {
                     .isZero();
             assertThat(parseEntries(Files.readString(feed).replaceFirst(".*\\{\"torn\n", "")))
                     .containsAll(backlog);
+
+            // A feed that export cannot read gets a newline after a torn line, and none after a complete one.
+            for (String tail : List.of("{\"torn", "")) {
+                long lineCount = Files.readAllLines(feed).size();
+                Files.writeString(feed, tail, StandardOpenOption.APPEND);
+                appendLines(cluster, 0, "unreadable" + tail.length(), 1);
+                exportToUnreadableFeed(client, cursor, feed);
+                assertThat(Files.readAllLines(feed)).hasSize((int) lineCount + (tail.isEmpty() ? 1 : 2));
+            }
 
             try (AuditLogClient reading = AuditLogClient.open(client);
                     LogReader reader = reading.read(reading.computeShard(Bytes.fromUtf8("a")), ReadOptions.from(0))) {
@@ -140,6 +158,11 @@ final class IncrementalCommandsIT {
                             "export", "--client", client, "--cursor", root.resolve("new"), "--skip-to", "0=3")))
                     .isEqualTo(held);
 
+            Files.writeString(cursor, Files.readString(cursor).replace("member-0", "member-0 "));
+            assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor)
+                            .expectExitCode(2)
+                            .errors())
+                    .contains("has not had that name");
             Files.writeString(cursor, "{");
             assertThat(Auditlog.run("export", "--client", client, "--cursor", cursor)
                             .expectExitCode(2)
@@ -271,6 +294,22 @@ final class IncrementalCommandsIT {
                 return false;
             }
         });
+    }
+
+    private static void exportToUnreadableFeed(Path client, Path cursor, Path feed) throws Exception {
+        ProcessBuilder builder = Auditlog.createProcess("export", "--client", client, "--cursor", cursor);
+        List<String> command = new ArrayList<>(builder.command());
+        if (System.getProperty("user.name").equals("root")) {
+            ExternalPrograms.requireProgram("setpriv", "util-linux");
+            command.addAll(0, List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"));
+        }
+        Files.setPosixFilePermissions(feed, PosixFilePermissions.fromString("-w-------"));
+        assertThat(builder.command(command)
+                        .redirectOutput(ProcessBuilder.Redirect.appendTo(feed.toFile()))
+                        .start()
+                        .waitFor())
+                .isZero();
+        Files.setPosixFilePermissions(feed, PosixFilePermissions.fromString("rw-------"));
     }
 
     private static Process startFollower(Path client, Path cursor, Path output) throws IOException {
