@@ -79,6 +79,11 @@ public final class Main extends RootCommand {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // The JVM would exit with 1 after an Error, which picocli does not catch.
+        Thread.currentThread().setUncaughtExceptionHandler((_, error) -> {
+            error.printStackTrace(System.err);
+            System.exit(ExitCode.INTERNAL_ERROR);
+        });
         HostAddresses.shortenDnsCaching();
         boolean isAppend = arguments.length > 0 && arguments[0].equals("append");
         System.exit(isAppend ? Termination.runCommand(() -> runCommand(arguments)) : runCommand(arguments));
