@@ -104,7 +104,7 @@ public final class Gateway {
                 store,
                 REQUEST_SPOOL,
                 requestStream,
-                Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
+                REQUEST_SPOOL_BYTES,
                 selectRetryScope(settings),
                 supervisor);
         Spool sourceSpool =

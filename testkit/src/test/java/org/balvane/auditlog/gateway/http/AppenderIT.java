@@ -225,6 +225,16 @@ final class AppenderIT {
     }
 
     @Test
+    void refusesForGoodABatchThatExceedsTheSpool() {
+        assertThatThrownBy(() -> appendBatch(60, "text/plain", "large", ("x".repeat(200_000) + "\n").repeat(6)))
+                .cause()
+                .hasMessageContaining("1048576")
+                .isInstanceOfSatisfying(
+                        HttpError.class,
+                        error -> assertThat(error.toReply(false).status().code()).isEqualTo(413));
+    }
+
+    @Test
     void savesEachOfTwoEqualRequestsWithoutAnIdOrAKey() throws Exception {
         long receiptCount = receipts.getStoredCount();
         // Each sync takes this monitor.

@@ -182,12 +182,12 @@ class GatewayRecordsIT {
     }
 
     @Test
-    void refusesForGoodABatchThatExceedsTheSpool() throws Exception {
+    void savesABatchThatExceedsTheSpoolOfTheSources() throws Exception {
         byte[] random = new byte[9 << 20];
         new Random(1).nextBytes(random);
         byte[] lines = Base64.getMimeEncoder(200_000, new byte[] {'\n'}).encode(random);
 
-        expectProblem(gateway.post("/v1/batches", lines, "Content-Type", "text/plain"), 413, "8388608");
+        assertThat(gateway.post("/v1/batches", lines, "Content-Type", "text/plain").statusCode()).isEqualTo(200);
     }
 
     @Test
