@@ -240,6 +240,15 @@ public final class AuditLogClient implements AutoCloseable {
     }
 
     /**
+     * Like {@link #lockStream}, for a caller that must submit earlier entries again, although another client may have taken their stream
+     * since. It then shares the stream: entries that are saved get their receipts, and a new one makes either client renumber.
+     */
+    public ProducerStream lockOrShareStream(int stream) throws IOException {
+        FormatException.checkRange("stream", stream, 0, 0xffff);
+        return openStream(directory -> StreamLock.acquireOrShare(directory, stream));
+    }
+
+    /**
      * Opens a reader, whose answers cover every receipt and read that this client has verified in {@code shard}.
      *
      * @throws VerificationException if {@link ReadOptions#checkpoint} is false

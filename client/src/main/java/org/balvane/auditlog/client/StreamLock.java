@@ -41,10 +41,12 @@ final class StreamLock implements AutoCloseable {
     }
 
     private final Path file;
-    private final FileChannel channel;
+    /** Null if another client holds the lock. */
+    private final @Nullable FileChannel channel;
+
     private final int stream;
 
-    private StreamLock(Path file, FileChannel channel, int stream) {
+    private StreamLock(Path file, @Nullable FileChannel channel, int stream) {
         this.file = file;
         this.channel = channel;
         this.stream = stream;
@@ -57,6 +59,13 @@ final class StreamLock implements AutoCloseable {
             throw new UnavailableException("stream " + stream + " is locked by another client in " + lockDirectory);
         }
         return lock;
+    }
+
+    /** Like {@link #acquire}, but if another client holds the lock, the result excludes nobody and retains nothing. */
+    static StreamLock acquireOrShare(Path lockDirectory, int stream) throws IOException {
+        Path directory = AtomicFiles.createSharedDirectories(lockDirectory).toRealPath();
+        StreamLock lock = tryAcquire(directory, stream);
+        return lock == null ? new StreamLock(getFile(directory, stream), null, stream) : lock;
     }
 
     /**
@@ -177,6 +186,9 @@ final class StreamLock implements AutoCloseable {
 
     /** A stream is retained while its lock file is not empty. */
     void setRetained(boolean isRetained) throws IOException {
+        if (channel == null) {
+            return;
+        }
         if (isRetained) {
             channel.write(ByteBuffer.wrap(new byte[] {'\n'}), 0);
         } else {
@@ -187,7 +199,7 @@ final class StreamLock implements AutoCloseable {
 
     @Override
     public synchronized void close() throws IOException {
-        if (channel.isOpen()) {
+        if (channel != null && channel.isOpen()) {
             channel.close();
             HELD_FILES.remove(file);
         }

@@ -412,6 +412,18 @@ final class ClientCommandsIT {
     }
 
     @Test
+    void completedAppendIsReplayedWhileAnotherClientHoldsItsStream() throws Exception {
+        assertThat(appendThroughPipes("a\n", "--id", "held", "--resume")).hasSize(1);
+        try (AuditLogClient client = PlaintextClients.openClient(clientFile);
+                ProducerStream _ = client.lockFreeStream()) {
+            assertThat(appendThroughPipes("a\n", "--id", "held", "--resume")).hasSize(1);
+            assertThat(appendThroughPipes("a\nb\n", "--id", "held", "--resume")).hasSize(2);
+        }
+
+        assertThat(readLog()).containsExactly("a", "b");
+    }
+
+    @Test
     void interruptedAppendContinuesAfterAnotherUsedItsStream() throws Exception {
         Process process = startAppend(receiptsFile, "-", 120);
         writeLines(process, List.of("a"));

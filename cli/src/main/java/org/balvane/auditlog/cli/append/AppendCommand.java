@@ -167,7 +167,7 @@ public final class AppendCommand implements Callable<Integer> {
                 getErrors().println("continuing the earlier append after " + first.ordinal() + " receipts");
             }
             ProducerId producer = state.findProducer();
-            ProducerStream stream = producer == null ? client.lockFreeStream() : client.lockStream(producer.stream());
+            ProducerStream stream = producer == null ? client.lockFreeStream() : client.lockOrShareStream(producer.stream());
             long recordCount = new AppendJob(stream, shard, input, entries, state, receipts, losses)
                     .run(
                             first,
