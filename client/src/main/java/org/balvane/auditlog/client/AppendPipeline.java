@@ -380,6 +380,7 @@ final class AppendPipeline {
         for (IncludedRun run : receipts.runs()) {
             current.verifyRun(run, certified);
             long previousBytes = signedBytes;
+            long waitedMillis = window.getWaitedMillis();
             current.drainSaved(
                     pending -> {
                         releaseBuffer(pending);
@@ -395,6 +396,7 @@ final class AppendPipeline {
                 if (automatic) {
                     buffer.updateCapacity(previousBytes - signedBytes, signedBytes, isWarmingUp());
                 }
+                stallDetector.recordReceipt(waitedMillis);
                 link.recordProgress();
                 rejectingMembers = MemberSet.EMPTY;
             }
@@ -491,7 +493,7 @@ final class AppendPipeline {
         }
         long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
         long waitedMillis = Futures.getTimeMillis() - Math.max(signedMillis, link.getConnectedMillis());
-        return stallDetector.isStalled(connection, signedMillis)
+        return stallDetector.isStalled(connection, signedMillis, window.getSentBytes())
                 ? new IOException("member " + connection.getMember() + " sent no receipt for " + waitedMillis + " ms")
                 : null;
     }
@@ -499,6 +501,7 @@ final class AppendPipeline {
     private void leaveStalledNode() {
         IOException stall = findStall();
         if (stall != null) {
+            stallDetector.recordStall(Objects.requireNonNull(link.getConnection()));
             window.shrink();
             link.failOver(NodeSelector.Failure.STALLED, stall);
         }

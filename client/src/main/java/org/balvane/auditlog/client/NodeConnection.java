@@ -30,7 +30,7 @@ final class NodeConnection implements ConnectionHandler {
 
     private static final long SILENCE_CHECK_MILLIS = 500;
 
-    private record Call(CompletableFuture<Response> response, long deadlineMillis) {}
+    private record Call(CompletableFuture<Response> response, long startMillis, boolean isPage) {}
 
     private final ShardContext shard;
     private final int member;
@@ -39,6 +39,7 @@ final class NodeConnection implements ConnectionHandler {
     private BiConsumer<Long, Response> onMessage = (_, _) -> {};
     private Consumer<Throwable> onClose = _ -> {};
     private long lastRequestId;
+    private long uploadMillis;
     private volatile @Nullable Exception closeCause;
 
     NodeConnection(ShardContext shard, int member) {
@@ -84,7 +85,7 @@ final class NodeConnection implements ConnectionHandler {
             if (closeCause != null) {
                 response.completeExceptionally(closeCause);
             } else {
-                calls.put(send(request), new Call(response, Futures.getTimeMillis() + CALL_TIMEOUT_MILLIS));
+                calls.put(send(request), new Call(response, Futures.getTimeMillis(), responseType == Response.Page.class));
             }
         });
         return response.thenApply(message -> {
@@ -98,6 +99,16 @@ final class NodeConnection implements ConnectionHandler {
                                     "the answer is " + message.getClass().getSimpleName() + "; expected "
                                             + responseType.getSimpleName()));
         });
+    }
+
+    /** Extends the timeout of each call, whose request may wait behind an upload. */
+    void setUploadMillis(long millis) {
+        uploadMillis = millis;
+    }
+
+    /** Returns how long the oldest unanswered call has waited, or 0. */
+    long getCallWaitMillis() {
+        return calls.isEmpty() ? 0 : Futures.getTimeMillis() - calls.values().iterator().next().startMillis();
     }
 
     void close() {
@@ -119,6 +130,9 @@ final class NodeConnection implements ConnectionHandler {
         }
         Call call = calls.remove(envelope.requestId());
         if (call != null) {
+            if (envelope.message() instanceof Response.Page page && page.excerpt() != null) {
+                shard.getPageExtension().recordCompletion(Futures.getTimeMillis() - call.startMillis());
+            }
             call.response().complete(envelope.message());
         } else if (!(envelope.message() instanceof Response.Accepted)) {
             onMessage.accept(envelope.requestId(), envelope.message());
@@ -134,10 +148,15 @@ final class NodeConnection implements ConnectionHandler {
         if (!isOpen()) {
             return;
         }
+        boolean awaitsPage = calls.values().stream().anyMatch(Call::isPage);
+        long timeoutMillis = CALL_TIMEOUT_MILLIS + uploadMillis + (awaitsPage ? shard.getPageExtension().getMillis() : 0);
         if (Objects.requireNonNull(connection).isSilent()) {
             fail(new IOException("the connection to member " + member + " is silent"));
-        } else if (!calls.isEmpty() && calls.values().iterator().next().deadlineMillis() < Futures.getTimeMillis()) {
-            fail(new IOException("member " + member + " did not answer within " + CALL_TIMEOUT_MILLIS + " ms"));
+        } else if (getCallWaitMillis() > timeoutMillis) {
+            if (awaitsPage) {
+                shard.getPageExtension().recordExpiry(member);
+            }
+            fail(new IOException("member " + member + " did not answer within " + timeoutMillis + " ms"));
         } else {
             shard.schedule(SILENCE_CHECK_MILLIS, this::checkTimeouts);
         }

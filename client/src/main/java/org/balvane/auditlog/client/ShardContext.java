@@ -35,6 +35,7 @@ final class ShardContext {
     private final DialLimiter dialLimiter;
     private final NodeSelector selector;
     private final HeaderChain headerChain = new HeaderChain(this);
+    private final TimeoutExtension pageExtension = new TimeoutExtension(this::getFaultLimit);
     private final LongAdder hedgeCount = new LongAdder();
     private final Map<Long, CompletableFuture<?>> pendingQueries = new ConcurrentHashMap<>();
     private final AtomicLong nextQueryId = new AtomicLong();
@@ -110,6 +111,10 @@ final class ShardContext {
 
     PageVerifier createPageVerifier() {
         return new PageVerifier(verified, shard);
+    }
+
+    TimeoutExtension getPageExtension() {
+        return pageExtension;
     }
 
     NodeSelector getSelector() {

@@ -16,7 +16,11 @@ final class StallDetector {
     /** A status is unproven, so it explains a wait only up to this length. */
     private static final long MAX_EXPLAINED_MILLIS = 6_500;
 
+    /** Below this rate an upload gets no extension, so a node cannot hold a short bundle with one. */
+    private static final long MIN_BYTES_PER_MILLI = 1;
+
     private final ShardContext shard;
+    private final TimeoutExtension extension;
     private final AppendLink link;
     private final ProgressMeter progress;
     private long polledMillis = Futures.getTimeMillis();
@@ -30,6 +34,7 @@ final class StallDetector {
     StallDetector(ShardContext shard, AppendLink link) {
         this.shard = shard;
         this.link = link;
+        this.extension = new TimeoutExtension(shard::getFaultLimit);
         this.progress = new ProgressMeter(() -> shard.getVoters().size());
     }
 
@@ -39,8 +44,20 @@ final class StallDetector {
         }
     }
 
-    /** Returns whether to leave {@code connection}, whose oldest bundle was signed at {@code signedMillis}. */
-    boolean isStalled(NodeConnection connection, long signedMillis) {
+    /** Takes the time from the transmission of a bundle to its receipt. */
+    void recordReceipt(long waitedMillis) {
+        extension.recordCompletion(waitedMillis);
+    }
+
+    /** Must precede the close of a stalled {@code connection}. A node that answers the status requests behind the bundles has those whole. */
+    void recordStall(NodeConnection connection) {
+        if (connection.getCallWaitMillis() >= POLL_INTERVAL_MILLIS) {
+            extension.recordExpiry(connection.getMember());
+        }
+    }
+
+    /** Returns whether to leave {@code connection}, which was sent {@code sentBytes}, the oldest of them signed at {@code signedMillis}. */
+    boolean isStalled(NodeConnection connection, long signedMillis, long sentBytes) {
         long now = Futures.getTimeMillis();
         long sentMillis = Math.max(signedMillis, link.getConnectedMillis());
         long idleSinceMillis = Math.max(sentMillis, link.getProgressMillis());
@@ -51,6 +68,9 @@ final class StallDetector {
         }
         long explainedMillis = Math.clamp(shardPausedMillis, sentMillis, sentMillis + MAX_EXPLAINED_MILLIS);
         long timeoutMillis = TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2);
+        long uploadMillis = Math.min(extension.getMillis(), sentBytes / MIN_BYTES_PER_MILLI);
+        connection.setUploadMillis(uploadMillis);
+        timeoutMillis += uploadMillis;
 
         return now - Math.max(explainedMillis, idleSinceMillis) > timeoutMillis
                 || now - Math.max(explainedMillis, significantProgressMillis) > timeoutMillis * 3 / 2;

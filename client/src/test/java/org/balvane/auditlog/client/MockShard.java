@@ -97,6 +97,9 @@ final class MockShard implements AutoCloseable {
     /** The least time between two receipts, which limits the rate of the shard. */
     volatile long receiptIntervalMillis;
 
+    /** How long a bundle, and whatever follows it on its connection, takes to arrive. A close discards them. */
+    volatile long uploadMillis;
+
     volatile long prunedSize;
     /** Applies to member 0 only. */
     volatile long pageDelayMillis;
@@ -456,6 +459,8 @@ final class MockShard implements AutoCloseable {
         private final int member;
         private int sentEpoch;
         private boolean wasAskedForState;
+        private boolean isClosed;
+        private long uploadEndMillis = Long.MIN_VALUE;
 
         Session(int member) {
             connectionCount.incrementAndGet();
@@ -465,6 +470,23 @@ final class MockShard implements AutoCloseable {
         @Override
         public void onMessage(Connection connection, int channel, Bytes frame) {
             Envelope<Request> request = Envelope.decode(frame, Request.CODEC);
+            long now = Futures.getTimeMillis();
+            if (uploadMillis > 0 && request.message() instanceof Request.Append) {
+                uploadEndMillis = Math.max(now, uploadEndMillis) + uploadMillis;
+            }
+            if (uploadEndMillis <= now) {
+                handleRequest(connection, request);
+                return;
+            }
+            Envelope<Request> copy = Envelope.decode(frame.copy(), Request.CODEC);
+            var _ = network.getEventLoop()
+                    .schedule(() -> handleRequest(connection, copy), uploadEndMillis - now, TimeUnit.MILLISECONDS);
+        }
+
+        private void handleRequest(Connection connection, Envelope<Request> request) {
+            if (isClosed) {
+                return;
+            }
             if (request.message() instanceof Request.GetSessionStart && !wasAskedForState) {
                 wasAskedForState = true;
                 stateQueryTargets.add(member);
@@ -479,7 +501,8 @@ final class MockShard implements AutoCloseable {
         }
 
         @Override
-        public void onClosed(Connection connection, String reason) {}
+        public void onClosed(Connection connection, String reason) {
+ isClosed = true; }
 
         private void send(Connection connection, long requestId, Response honest) {
             Response response =

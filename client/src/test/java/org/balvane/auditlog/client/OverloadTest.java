@@ -18,6 +18,14 @@ import org.junit.jupiter.api.Test;
 final class OverloadTest extends ClientTestBase {
     private static final int ENTRY_COUNT = 400;
 
+    @Test
+    void aBundleThatUploadsForLongerThanEveryTimeoutIsSaved() throws Exception {
+        shard.uploadMillis = NodeConnection.CALL_TIMEOUT_MILLIS + 1000;
+        client = shard.openClient(ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(90)));
+
+        assertThat(client.append(createEntry("x".repeat(Limits.MAX_ENTRY_BYTES))).get().getIndex()).isZero();
+    }
+
     /** Offers 100 entries a second to a shard that saves about 25. They all fit into the buffer. */
     private List<CompletableFuture<SavedEntry>> overloadShard(Duration maxWait, int entryCount) throws Exception {
         client = shard.openClient(ClientOptions.DEFAULT.withMaxBufferedBytes(1 << 30));
