@@ -103,7 +103,8 @@ public final class ExportCommand implements Callable<Integer> {
         ExportCursor cursor = readOrCreateCursor(source);
         if (member != null
                 && !member.equals(cursor.memberName())
-                && !member.equals(Integer.toString(cursor.member()))) {
+                && !member.equals(Integer.toString(cursor.member()))
+                && !cursor.listNames(source.fetchConfigurations(0, Integer.MAX_VALUE)).contains(member)) {
             throw new FormatException(
                     "--member is " + member + ", but " + cursorFile + " is of member " + cursor.member());
         }
@@ -134,8 +135,8 @@ public final class ExportCommand implements Callable<Integer> {
             return ExportCursor.createStart(source.fetchConfigurations(0, Integer.MAX_VALUE), selectMember(source));
         }
         // The filter would pass no entry, and the cursor would skip them all.
-        if (!cursor.namesMemberOf(source.getConfigurations())
-                && !cursor.namesMemberOf(source.fetchConfigurations(0, Integer.MAX_VALUE))) {
+        if (cursor.listNames(source.getConfigurations()).isEmpty()
+                && cursor.listNames(source.fetchConfigurations(0, Integer.MAX_VALUE)).isEmpty()) {
             throw new FormatException(cursorFile + ": member_name is '" + cursor.memberName() + "', but member "
                     + cursor.member() + " has not had that name in any known epoch");
         }
@@ -187,23 +188,10 @@ public final class ExportCommand implements Callable<Integer> {
                             + " on may be lost, and their indexes reused");
                 }
                 source.readMemberEntries(
-                        shard, new ReadOptions(nextIndex, follow, null, null), cursor.member(), page -> {
-                            List<LogEntry> entries = page.stream()
-                                    .filter(entry -> entry.getLeaf().producer().member() == cursor.member()
-                                            && entry.getMetadata().memberName().equals(cursor.memberName()))
-                                    .toList();
-                            output.printEntries(
-                                    shard,
-                                    entries,
-                                    loadOpener(keys, entries),
-                                    new Position(
-                                            page.getLast().getIndex() + 1,
-                                            page.getLast()
-                                                    .getReceipt()
-                                                    .certified()
-                                                    .checkpoint()
-                                                    .epoch()));
-                        });
+                        shard,
+                        new ReadOptions(nextIndex, follow, null, null),
+                        cursor.member(),
+                        page -> printPage(source, keys, output, page));
                 return shard;
             } catch (LostEntriesException _) {
                 // The next pass warns, and reads the reused indexes.
@@ -214,6 +202,44 @@ public final class ExportCommand implements Callable<Integer> {
                 printWarning("shard " + shard + ": " + e.getMessage() + "; retrying");
                 Thread.sleep(RETRY_DELAY);
             }
+        }
+    }
+
+    /**
+     * Prints the member's entries of {@code page}. A later name of its number may be the same organization's, as after a lifted ban, or
+     * another's, so the export stops before such an entry unless the client or {@code --member} has that name.
+     */
+    private void printPage(LogSource source, KeyRing keys, ExportOutput output, List<LogEntry> page) throws IOException {
+        ExportCursor cursor = output.getCursor();
+        List<String> names = cursor.listNames(source.getConfigurations());
+        boolean isOwnClient = source instanceof ClusterSource cluster
+                && !(cluster.client().getConfig().getIdentity() instanceof Identity.Auditor)
+                && cluster.client().getConfig().getHomeMember() == cursor.member();
+        List<String> printedNames = isOwnClient && !cursor.memberName().equals(member)
+                ? names
+                : names.subList(0, Math.max(names.lastIndexOf(member), names.indexOf(cursor.memberName())) + 1);
+        List<LogEntry> entries = new ArrayList<>();
+        long endIndex = page.getLast().getIndex() + 1;
+        String successor = null;
+        for (LogEntry entry : page) {
+            if (entry.getLeaf().producer().member() == cursor.member()) {
+                String name = entry.getMetadata().memberName();
+                if (printedNames.contains(name)) {
+                    entries.add(entry);
+                } else if (names.contains(name)) {
+                    successor = name;
+                    endIndex = entry.getIndex();
+                    break;
+                }
+            }
+        }
+        int shard = page.getLast().getShard();
+        int epoch = page.getLast().getReceipt().certified().checkpoint().epoch();
+        output.printEntries(shard, entries, loadOpener(keys, entries), new Position(endIndex, epoch));
+        if (successor != null) {
+            throw new FormatException("from index " + endIndex + " of shard " + shard + " on, member " + cursor.member()
+                    + " is '" + successor + "' instead of '" + cursor.memberName() + "'; give --member " + successor
+                    + " to continue with its entries");
         }
     }
 

@@ -23,18 +23,24 @@ record ExportCursor(int version, String genesisHash, int member, String memberNa
     record Position(long nextIndex, int epoch) {}
 
     static ExportCursor createStart(ConfigurationChain chain, String nameOrNumber) {
-        List<Member> members = chain.getNewest().members();
-        int member = IntStream.range(0, members.size())
-                .filter(number -> nameOrNumber.equals(members.get(number).name())
-                        || nameOrNumber.equals(Integer.toString(number)))
-                .findFirst()
-                .orElseThrow(() -> new FormatException("--member is '" + nameOrNumber
-                        + "'; expected a member's name or a number below " + members.size()));
+        for (int epoch = chain.getEpoch(); epoch >= 0; epoch--) {
+            List<Member> members = chain.getConfiguration(epoch).members();
+            for (int member = 0; member < members.size(); member++) {
+                if (nameOrNumber.equals(members.get(member).name()) || nameOrNumber.equals(Integer.toString(member))) {
+                    return createStart(chain, member, members.get(member).name());
+                }
+            }
+        }
+        throw new FormatException("--member is '" + nameOrNumber + "'; expected a member's name or a number below "
+                + chain.getNewest().members().size());
+    }
+
+    private static ExportCursor createStart(ConfigurationChain chain, int member, String name) {
         return new ExportCursor(
                 Domain.FORMAT_VERSION,
                 chain.getGenesisHash().toString(),
                 member,
-                members.get(member).name(),
+                name,
                 Collections.nCopies(chain.getNewest().shardCount(), new Position(0, 0)));
     }
 
@@ -51,10 +57,14 @@ record ExportCursor(int version, String genesisHash, int member, String memberNa
         return cursor;
     }
 
-    boolean namesMemberOf(ConfigurationChain chain) {
+    /** Returns {@code memberName} and the later names of its number, in order, or nothing if that never had the name. */
+    List<String> listNames(ConfigurationChain chain) {
         return IntStream.rangeClosed(0, chain.getEpoch())
                 .mapToObj(epoch -> chain.getConfiguration(epoch).members())
-                .anyMatch(members -> member >= 0 && member < members.size() && members.get(member).name().equals(memberName));
+                .filter(members -> member >= 0 && member < members.size())
+                .map(members -> members.get(member).name())
+                .dropWhile(name -> !name.equals(memberName))
+                .toList();
     }
 
     ExportCursor withPosition(int shard, Position position) {

@@ -76,6 +76,20 @@ final class GatewayEpochIT {
         assertThat(runNewcomer(false)).contains("history_unknown").doesNotContain("store_lost");
     }
 
+    private void expectExportToContinueUnderTheNewName(LocalCluster cluster, Path newcomerClient) throws Exception {
+        Path cursor = root.resolve("cursor");
+        Path otherClient = cluster.getDirectory().getMember(0).getClientFile();
+        Auditlog.Result stopped = Auditlog.run(
+                        "export", "--client", otherClient, "--cursor", cursor, "--member=member-3", "--skip-to=0=1")
+                .expectExitCode(2);
+        assertThat(stopped.errors()).contains("give --member newcomer");
+        assertThat(stopped.output()).contains("\"entry\":\"YQ==\"");
+
+        assertThat(Auditlog.runSuccessfully("export", "--client", newcomerClient, "--cursor", cursor))
+                .contains("\"entry\":\"Yg==\"")
+                .doesNotContain("\"entry\":\"YQ==\"");
+    }
+
     /** Replaces member 3 after its gateway has saved entries, and returns the log of the newcomer's gateway. */
     private String runNewcomer(boolean keepsReadableEntry) throws Exception {
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
@@ -131,6 +145,9 @@ final class GatewayEpochIT {
                         () -> newcomer.post("/v1/entries", "b", "Idempotency-Key", "b")
                                         .statusCode()
                                 == 201);
+                if (keepsReadableEntry) {
+                    expectExportToContinueUnderTheNewName(cluster, clientFile);
+                }
                 GatewayProcess.waitUntil(
                         "the check and the file's record",
                         () -> newcomer.readLog().contains("compared the data directory")
