@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway;
 
+import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,7 +137,7 @@ public final class Gateway {
         });
 
         ReceiptWriter receiptWriter = new ReceiptWriter(configurations::getChain);
-        Appender appender = new Appender(files, client, requestSpool, receipts);
+        Appender appender = new Appender(files, client, requestSpool, receipts, ReplacedTokens.load(database, files.callers().getTokenHashes(), Duration.ofDays(settings.retentionDays())));
         // A read at the standby must not take over the stream of requests.
         AccessLog accessLog =
                 new AccessLog(files, settings.failover() == GatewaySettings.Failover.NONE ? requestSpool : sourceSpool);
@@ -146,7 +147,7 @@ public final class Gateway {
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(
-                        appender, receiptWriter, new DisclosureWriter(client, receiptWriter, files.sealer())),
+                        appender, receiptWriter, new DisclosureWriter(client, receiptWriter, files.sealer(), requestSpool)),
                 new ReadEndpoints(client, receipts, receiptWriter, accessLog),
                 new FhirSearch(searches, settings.http().useTls()),
                 new AccountingPage(searches, client, receiptWriter),

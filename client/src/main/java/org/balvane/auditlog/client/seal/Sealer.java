@@ -65,6 +65,11 @@ public final class Sealer {
         return requireCurrentSession().sealForSpool(entry, salt, entryClass);
     }
 
+    /** Returns the salt that {@link #sealForSpool(Entry, EntryClass, Bytes)} gives {@code entry} with {@code identity}. */
+    public Bytes computeSalt(Entry entry, Bytes identity) {
+        return tagger.computeSalt(entry, identity);
+    }
+
     /** With a counter, two copies of this process would seal equal entries to the same bytes, and get one receipt. */
     private static long generateOrdinal() {
         return new Decoder(Primitives.generateRandom(Long.BYTES)).readI64();

@@ -54,7 +54,7 @@ public final class AppendEndpoints {
 
     private CompletableFuture<Reply> createEntryReply(Call call, Receipt receipt) {
         CompletableFuture<Reply> reply = DisclosureWriter.isRequested(call)
-                ? disclosureWriter.createReply(HttpResponseStatus.CREATED, receipt)
+                ? disclosureWriter.createReply(call, HttpResponseStatus.CREATED, receipt)
                 : CompletableFuture.completedFuture(receiptWriter.createReply(HttpResponseStatus.CREATED, receipt));
         return reply.thenApply(created -> created.withHeader(
                 HttpHeaderNames.LOCATION, "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index()));

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.client.seal.EntryKeys;
+import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
@@ -76,10 +78,12 @@ public final class Appender {
     private final AuditLogClient client;
     private final Spool spool;
     private final ReceiptStore receipts;
+    private final ReplacedTokens replacedTokens;
     private final Bytes authorId;
     private final AppendFailures failures = new AppendFailures();
 
-    public Appender(GatewayFiles files, AuditLogClient client, Spool spool, ReceiptStore receipts) {
+    public Appender(GatewayFiles files, AuditLogClient client, Spool spool, ReceiptStore receipts, ReplacedTokens replacedTokens) {
+        this.replacedTokens = replacedTokens;
         this.files = files;
         this.client = client;
         this.spool = spool;
@@ -369,17 +373,47 @@ public final class Appender {
     /** A record with an id is saved once, also if requests with different idempotency keys hold it. */
     private Spool.Group sealRecords(Call call, List<KeyedRecord> records, @Nullable Idempotency idempotency) {
         Hash tokenHash = files.callers().getTokenHash(call.caller());
+        Hash replacedTokenHash = replacedTokens.findTokenHash(call.caller());
+        Sealer sealer = files.sealer();
+        MaskedEntryKeys maskedKeys = sealer != null && DisclosureWriter.isRequested(call)
+                ? new MaskedEntryKeys(call.computeRequestHash())
+                : null;
         List<Spool.Group> entryGroups = new ArrayList<>(records.size());
         for (KeyedRecord record : records) {
+            int firstOrdinal = entryGroups.size();
             for (Entry entry : record.entries()) {
                 Idempotency ownIdentity = record.identifyEntry(entry);
-                Hash identity = ownIdentity != null
-                        ? ownIdentity.identifyEntry(tokenHash, 0)
-                        : idempotency == null ? null : idempotency.identifyEntry(tokenHash, entryGroups.size());
-                entryGroups.add(record.createGroup(entry, sealEntry(record, entry, identity), ownIdentity));
+                Idempotency retry = ownIdentity != null ? ownIdentity : idempotency;
+                int ordinal = ownIdentity != null ? 0 : entryGroups.size();
+                Hash identity = retry == null ? null : retry.identifyEntry(tokenHash, ordinal);
+                Entry sealed = sealEntry(record, entry, identity);
+                Spool.Group group = new Spool.Group(List.of(sealed), null);
+                if (retry != null && identity != null && sealer != null && replacedTokenHash != null) {
+                    group = group.withIdentity(ReplacedTokens.createSaltAlias(
+                            sealer.computeSalt(entry, identity.toBytes()),
+                            sealer.computeSalt(entry, retry.identifyEntry(replacedTokenHash, ordinal).toBytes())));
+                }
+                // Only a record's first entry is disclosed.
+                if (retry != null && maskedKeys != null && entryGroups.size() == firstOrdinal) {
+                    group = group.withIdentity(maskEntryKey(maskedKeys, sealed));
+                }
+                entryGroups.add(record.identifyGroup(entry, group, ownIdentity));
             }
         }
         return new Spool.Group(List.of(), entryGroups, idempotency);
+    }
+
+    /** Returns null if the recipients have changed since {@code spooled} was sealed. */
+    private @Nullable Idempotency maskEntryKey(MaskedEntryKeys maskedKeys, Entry spooled) {
+        Bytes storedEntry = SpooledSeal.bindAuthor(spooled, authorId).data();
+        try {
+            Bytes entryKey = new EntryKeys(files.sealer(), client.getConfig().getSealingDirectory()).findEntryKey(storedEntry);
+            return entryKey == null ? null : maskedKeys.createRow(storedEntry, entryKey);
+        } catch (IOException e) {
+            throw new HttpError(
+                    HttpResponseStatus.SERVICE_UNAVAILABLE,
+                    "cannot seal the entries: " + e.getMessage() + "; nothing was appended");
+        }
     }
 
     private CompletableFuture<SavedEntry> appendDirectly(Entry sealed) {

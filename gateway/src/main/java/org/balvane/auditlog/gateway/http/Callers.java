@@ -62,6 +62,10 @@ public final class Callers {
         return findCaller(headers) != null;
     }
 
+    public Map<String, Hash> getTokenHashes() {
+        return Map.copyOf(tokenHashesByName);
+    }
+
     /** Returns the name of the caller, who has one of {@code permissions}. */
     String authorize(HttpHeaders headers, Set<Permission> permissions) {
         GatewaySettings.Caller caller = findCaller(headers);

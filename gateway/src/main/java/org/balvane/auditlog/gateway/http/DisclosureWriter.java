@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.gateway.store.Spool;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an append with disclosures, which link each receipt to the bytes that the caller sent. It reads the stored entries back
- * from the log, so a retry gets the same answer, and the gateway's disk holds no key. Thread-safe.
+ * from the log, so a retry gets the same answer, and the gateway's disk holds only {@link MaskedEntryKeys}. Thread-safe.
  */
 public final class DisclosureWriter {
     static final String PARAMETER = "disclose";
@@ -50,9 +51,11 @@ public final class DisclosureWriter {
     private final AuditLogClient client;
     private final ReceiptWriter receiptWriter;
     private final @Nullable Sealer sealer;
+    private final Spool spool;
 
     /** {@code sealer} is null if the gateway appends plaintext. */
-    public DisclosureWriter(AuditLogClient client, ReceiptWriter receiptWriter, @Nullable Sealer sealer) {
+    public DisclosureWriter(AuditLogClient client, ReceiptWriter receiptWriter, @Nullable Sealer sealer, Spool spool) {
+        this.spool = spool;
         this.client = client;
         this.receiptWriter = receiptWriter;
         this.sealer = sealer;
@@ -62,8 +65,8 @@ public final class DisclosureWriter {
         return call.getBooleanParameter(PARAMETER, false);
     }
 
-    CompletableFuture<Reply> createReply(HttpResponseStatus status, Receipt receipt) {
-        return fetchFirstWindow(List.of(receipt).iterator())
+    CompletableFuture<Reply> createReply(Call call, HttpResponseStatus status, Receipt receipt) {
+        return fetchFirstWindow(new MaskedEntryKeys(call.computeRequestHash()), List.of(receipt).iterator())
                 .thenApply(window -> Reply.create(status, Reply.JSON, output -> writeWindow(window, output)));
     }
 
@@ -74,12 +77,13 @@ public final class DisclosureWriter {
         } catch (HttpError e) {
             throw createError(HttpResponseStatus.SERVICE_UNAVAILABLE, e.getMessage());
         }
-        return fetchFirstWindow(receipts)
+        MaskedEntryKeys maskedKeys = new MaskedEntryKeys(call.computeRequestHash());
+        return fetchFirstWindow(maskedKeys, receipts)
                 .thenApply(first -> Reply.createStreamed(Reply.NDJSON, output -> {
                     writeWindow(first, output);
                     while (receipts.hasNext()) {
                         try {
-                            writeWindow(fetchWindow(receipts), output);
+                            writeWindow(fetchWindow(maskedKeys, receipts), output);
                         } catch (InterruptedException _) {
                             throw new InterruptedIOException();
                         }
@@ -87,11 +91,11 @@ public final class DisclosureWriter {
                 }));
     }
 
-    private CompletableFuture<Window> fetchFirstWindow(Iterator<Receipt> receipts) {
+    private CompletableFuture<Window> fetchFirstWindow(MaskedEntryKeys maskedKeys, Iterator<Receipt> receipts) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return fetchWindow(receipts);
+                        return fetchWindow(maskedKeys, receipts);
                     } catch (InterruptedException e) {
                         throw new CompletionException(e);
                     }
@@ -99,7 +103,7 @@ public final class DisclosureWriter {
                 Thread::startVirtualThread);
     }
 
-    private Window fetchWindow(Iterator<Receipt> remaining) throws InterruptedException {
+    private Window fetchWindow(MaskedEntryKeys maskedKeys, Iterator<Receipt> remaining) throws InterruptedException {
         Window window = new Window(new ArrayList<>(), new HashMap<>());
         while (window.receipts().size() < WINDOW_RECEIPT_COUNT && remaining.hasNext()) {
             window.receipts().add(remaining.next());
@@ -112,9 +116,12 @@ public final class DisclosureWriter {
                 for (Bytes storedEntry : fetchStoredEntries(ofShard)) {
                     Bytes entryKey = keys.findEntryKey(storedEntry);
                     if (entryKey == null) {
+                        entryKey = maskedKeys.findEntryKey(spool, storedEntry);
+                    }
+                    if (entryKey == null) {
                         throw createError(
                                 HttpResponseStatus.FORBIDDEN,
-                                "they were sealed before a restart or a change of recipients, and the gateway has no"
+                                "they were sealed by another gateway, or earlier for another request, and this one has no"
                                         + " identity that opens them");
                     }
                     window.linksByEntryHash().put(Hash.compute(storedEntry), new Link(storedEntry, entryKey));

@@ -81,15 +81,12 @@ record KeyedRecord(
         return identity == null ? null : identity.computeForKey(entry.key());
     }
 
-    /** Returns the group that takes {@code sealed}, the sealed form of {@code entry}, unless either identity is known. */
-    Spool.Group createGroup(Entry entry, Entry sealed, @Nullable Idempotency entryIdentity) {
-        Spool.Group group = new Spool.Group(List.of(sealed), entryIdentity);
+    /** Returns {@code sealed}, the group of {@code entry}, such that it is not taken if either identity is known. */
+    Spool.Group identifyGroup(Entry entry, Spool.Group sealed, @Nullable Idempotency entryIdentity) {
         if (receivedIdentity == null || identity == null) {
-            return group;
+            return sealed.withIdentity(entryIdentity);
         }
-        Idempotency received = receivedIdentity.computeForKey(entry.key());
-        return receivedIdentity.keyHash().equals(identity.keyHash())
-                ? new Spool.Group(group.entries(), received)
-                : new Spool.Group(List.of(), List.of(group), received);
+        return sealed.withIdentity(receivedIdentity.keyHash().equals(identity.keyHash()) ? null : entryIdentity)
+                .withIdentity(receivedIdentity.computeForKey(entry.key()));
     }
 }

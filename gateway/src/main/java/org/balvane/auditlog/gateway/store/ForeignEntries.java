@@ -95,6 +95,10 @@ final class ForeignEntries {
     Receipt findReceipt(Entry spooled) {
         Bytes salt = hasEntries ? SpooledSeal.findSalt(spooled) : null;
         Bytes value = salt == null ? null : database.findUnlikely(Table.REQUESTS, salt);
+        if (salt != null && value == null) {
+            Bytes earlierSalt = ReplacedTokens.findEarlierSalt(database, salt);
+            value = earlierSalt == null ? null : database.findUnlikely(Table.REQUESTS, earlierSalt);
+        }
         if (value == null) {
             return null;
         }

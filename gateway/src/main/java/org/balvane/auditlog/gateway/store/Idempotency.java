@@ -22,6 +22,11 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
         this(keyHash, contentHash, earlierContentHash, List.of());
     }
 
+    /** Returns the identity of a group that stores {@code value} with its entries, until those expire. */
+    public static Idempotency createValue(Hash keyHash, Hash value) {
+        return new Idempotency(keyHash, value, value);
+    }
+
     public Idempotency withFallbacks(List<Idempotency> newFallbacks) {
         return new Idempotency(keyHash, contentHash, earlierContentHash, newFallbacks);
     }

@@ -45,6 +45,12 @@ final class RequestTable {
         return stored == null ? null : Decoder.decode(stored, Row::readFrom);
     }
 
+    /** Returns the value of {@link Idempotency#createValue}, or null. */
+    static @Nullable Hash findValue(Database database, Hash keyHash) {
+        Bytes stored = database.findUnlikely(Table.REQUESTS, keyHash.toBytes());
+        return stored == null ? null : new Decoder(stored).readHash();
+    }
+
     @Nullable
     Row findRow(Idempotency idempotency) {
         Row row = batchRows

@@ -59,6 +59,14 @@ public final class Spool {
             this(entries, List.of(), idempotency);
         }
 
+        /** Returns the same entries, which are taken only if {@code outer} is new too. */
+        public Group withIdentity(@Nullable Idempotency outer) {
+            if (outer == null) {
+                return this;
+            }
+            return idempotency == null ? new Group(entries, subgroups, outer) : new Group(List.of(), List.of(this), outer);
+        }
+
         private static long estimateMemoryBytes(List<Group> groups) {
             long byteCount = 0;
             for (Group group : groups) {
@@ -299,6 +307,11 @@ public final class Spool {
     public List<Position> listPositions(Idempotency idempotency) {
         RequestTable.Row request = requests.readRow(idempotency);
         return request == null ? List.of() : request.positions();
+    }
+
+    /** Returns the value of a group with {@link Idempotency#createValue}, or null. It reads the disk. */
+    public @Nullable Hash findValue(Hash keyHash) {
+        return RequestTable.findValue(database, keyHash);
     }
 
     public boolean isSaved(List<Position> positions) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -146,7 +147,7 @@ final class AppenderIT {
                 0,
                 "",
                 List.of());
-        new Appender(loadFiles(60), client, spool, receipts)
+        new Appender(loadFiles(60), client, spool, receipts, ReplacedTokens.NONE)
                 .appendBatch(createCall(headers, "/", "a\nb"), otherParse, ParserVersion.CURRENT)
                 .get();
         long receiptCount = receipts.getStoredCount();
@@ -254,7 +255,7 @@ final class AppenderIT {
         long receiptCount = receipts.getStoredCount();
         Idempotency identity = Idempotency.computeForRecord(CALLER.toUtf8(), Bytes.fromUtf8("event"));
         KeyedRecord record = KeyedRecord.create(Bytes.fromUtf8("event"), List.of(), CALLER, identity);
-        Appender appender = new Appender(loadFiles(60), client, spool, receipts);
+        Appender appender = new Appender(loadFiles(60), client, spool, receipts, ReplacedTokens.NONE);
         Set<Long> indexes = new HashSet<>();
 
         for (String key : List.of("", "", "first-key", "second-key", "first-key")) {
@@ -396,9 +397,9 @@ final class AppenderIT {
             throws Exception {
         ReceiptWriter receiptWriter = new ReceiptWriter(client::getConfigurations);
         return new AppendEndpoints(
-                        new Appender(loadFiles(timeoutSeconds), client, spool, receipts),
+                        new Appender(loadFiles(timeoutSeconds), client, spool, receipts, ReplacedTokens.NONE),
                         receiptWriter,
-                        new DisclosureWriter(client, receiptWriter, null))
+                        new DisclosureWriter(client, receiptWriter, null, spool))
                 .appendBatch(createCall(headers, uri, text))
                 .get(timeoutSeconds + 20L, TimeUnit.SECONDS);
     }

@@ -84,13 +84,21 @@ final class DisclosedAppendIT {
         try (GatewayProcess other = new GatewayProcess(cluster, 1, "http.timeout_seconds = 60").start()) {
             HttpResponse<String> first = other.post("/v1/entries?disclose=true", "a", "Idempotency-Key", "a");
             assertThat(first.statusCode()).as(first.body()).isEqualTo(201);
+            other.post("/v1/entries", "undisclosed", "Idempotency-Key", "undisclosed");
             other.kill();
 
-            HttpResponse<String> refused = other.start().post("/v1/entries?disclose=true", "a", "Idempotency-Key", "a");
+            assertThat(other.start()
+                            .post("/v1/entries?disclose=true", "a", "Idempotency-Key", "a")
+                            .body())
+                    .isEqualTo(first.body());
+            HttpResponse<String> refused = other.post("/v1/entries?disclose=true", "undisclosed", "Idempotency-Key", "undisclosed");
             assertThat(refused.statusCode()).isEqualTo(403);
             assertThat(refused.body()).contains("the entries are saved", "identity");
 
             Files.move(backup, identity);
+            assertThat(other.post("/v1/entries?disclose=true", "undisclosed", "Idempotency-Key", "undisclosed")
+                            .statusCode())
+                    .isEqualTo(201);
             assertThat(other.post("/v1/entries?disclose=true", "a", "Idempotency-Key", "a")
                             .body())
                     .isEqualTo(first.body());

@@ -308,7 +308,7 @@ final class GatewayFailoverIT {
     }
 
     @Test
-    void standbyRecognizesAnOldRetryUnderANewCredential() throws Exception {
+    void standbyRecognizesAnOldRetryUnderANewCredentialAndToken() throws Exception {
         ExternalPrograms.requireProgram("cc", "gcc");
         Shim shim = new Shim(root.resolve("shim"), 1);
         try (GatewayProcess primary = createGateway(0, "primary").start();
@@ -331,6 +331,7 @@ final class GatewayFailoverIT {
                     "--output",
                     clientFile);
             shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
+            Files.writeString(standby.getFile("shipper.token"), "a".repeat(64));
 
             try (GatewayProcess renewed =
                     new GatewayProcess(cluster, 1, "client = '" + clientFile + "'").start(shim.getCommandPrefix(0))) {
