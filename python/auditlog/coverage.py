@@ -26,6 +26,17 @@ def _parse_resources(data: bytes) -> set[str]:
         return set()
 
 
+def _parse_stored_resources(entry: bytes) -> set[str]:
+    """Like `_parse_resources`. A resource that no event refers to is stored inside its Bundle entry, which an event never is."""
+    resources = _parse_resources(entry)
+    match [json.loads(resource) for resource in resources]:
+        case [{"resource": {"resourceType": str(resource_type)} as resource} as wrapper] if (
+            "resourceType" not in wrapper and resource_type not in ("AuditEvent", "Bundle")
+        ):
+            return {json.dumps(resource)}
+    return resources
+
+
 def check_coverage(records: Sequence[bytes], entries: Sequence[bytes]) -> None:
     """Checks that each record has one of `entries` to itself.
 
@@ -38,7 +49,7 @@ def check_coverage(records: Sequence[bytes], entries: Sequence[bytes]) -> None:
             unused_counts[record] -= 1
             continue
         if saved_resources is None:
-            saved_resources = {resource for entry in entries for resource in _parse_resources(entry)}
+            saved_resources = {resource for entry in entries for resource in _parse_stored_resources(entry)}
         resources = _parse_resources(record) if b"AuditEvent" in record else set()
         require(resources and resources <= saved_resources, f"no entry that the gateway proved holds record {index}")
 
@@ -53,6 +64,6 @@ def check_order(records: Sequence[bytes], entries: Sequence[bytes]) -> None:
             if entry == records[record_index]:
                 record_index += 1
                 break
-            if (resources := _parse_resources(entry)) and resources <= parse_record(records[record_index]):
+            if (resources := _parse_stored_resources(entry)) and resources <= parse_record(records[record_index]):
                 break
             record_index += 1

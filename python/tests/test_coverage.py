@@ -2,7 +2,7 @@ import json
 import unittest
 
 from auditlog import VerificationError
-from auditlog.coverage import check_order
+from auditlog.coverage import check_coverage, check_order
 
 
 def create_bundle(*event_ids: str) -> bytes:
@@ -14,6 +14,14 @@ class OrderTest(unittest.TestCase):
     def test_accepts_the_parts_of_a_bundle_between_other_records(self) -> None:
         records = [b"a", create_bundle("1", "2", "1"), b"a"]
         check_order(records, [b"a", create_bundle("1"), create_bundle("2"), create_bundle("1"), b"a"])
+
+    def test_accepts_only_an_unreferenced_resource_inside_its_bundle_entry(self) -> None:
+        entries = [{"resource": {"resourceType": name}} for name in ("AuditEvent", "OperationOutcome")]
+        records = [json.dumps({"resourceType": "Bundle", "entry": entries}).encode()]
+        wrapped_event, remainder = (json.dumps(entry).encode() for entry in entries)
+        for check in (check_coverage, check_order):
+            check(records, [b'{"resourceType": "AuditEvent"}', remainder])
+            self.assertRaises(VerificationError, check, records, [wrapped_event, remainder])
 
     def test_rejects_an_entry_that_was_not_sent(self) -> None:
         self.assertRaisesRegex(VerificationError, "entry 0", check_order, [b"a"], [b"other", b"a"])
