@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -140,6 +141,27 @@ final class AppendTest extends ClientTestBase {
         client.prepareAppends().get();
         shard.addEntries(firstProducer, createEntries("same"));
         assertThat(append("same").getIndex()).isEqualTo(1);
+    }
+
+    /** See journal/copied-process-merges-identical-entries.md. */
+    @Test
+    @ExpectedFailure(message = "(?s).*index after the copy's entry.*")
+    void identicalEntryOfACopyOfABusyProcessIsNoRetry() throws Exception {
+        for (int member = 0; member < MockShard.MEMBER_COUNT; member++) {
+            // The first entry has no receipt until the second is signed.
+            setLie(
+                    member,
+                    Response.Receipts.class,
+                    receipts -> receipts.runs().stream().anyMatch(run -> run.firstSequence() + run.entryCount() > 1)
+                            ? receipts
+                            : null);
+        }
+        var _ = client.append(createEntry("before the copy"));
+        TestNetwork.waitUntil("the first entry is in the log", () -> !shard.entries.isEmpty());
+        shard.addEntries(firstProducer, createEntries("same"));
+        CompletableFuture<SavedEntry> second = client.append(createEntry("same"));
+
+        assertThat(second.get().getIndex()).as("index after the copy's entry").isEqualTo(2);
     }
 
     @Test

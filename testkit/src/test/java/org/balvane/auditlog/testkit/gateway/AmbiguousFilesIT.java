@@ -1,5 +1,8 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import java.util.zip.GZIPOutputStream;
+import java.io.OutputStream;
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
@@ -124,6 +127,35 @@ class AmbiguousFilesIT {
         source.appendLines("b.log", records);
 
         gateway.expectSource(source, records, "assumed_duplicate");
+    }
+
+    /** See journal/second-writer-counts-as-a-copy.md. */
+    @Test
+    @ExpectedFailure(message = "(?s).*records of both writers.*")
+    void savesTheEqualRecordsOfASecondWriter() throws Exception {
+        List<String> records = createTimedRecords("equal", 1);
+        FollowedSource source = saveFile("lines", records);
+
+        source.appendLines("b.log", records);
+        GatewayProcess.waitUntil("a gap entry", () -> gateway.readGapCauses(source.name()).stream().anyMatch(cause -> cause.endsWith("_duplicate")));
+
+        assertThat(gateway.readOwnEntries(source.name())).as("records of both writers").hasSize(2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*records of the compressed file.*")
+    void savesTheRecordsOfAFileThatIsCompressedDuringADowntime() throws Exception {
+        FollowedSource source = saveFile("lines", List.of("one"));
+        gateway.kill();
+        try (OutputStream compressed = new GZIPOutputStream(Files.newOutputStream(source.getFile("a.log.1.gz")))) {
+            Files.copy(source.appendText("a.log", "two\n"), compressed);
+        }
+        replaceFile(source, List.of("three"));
+
+        gateway.start();
+        GatewayProcess.waitUntil("the new file", () -> gateway.readOwnEntries(source.name()).contains("three"));
+
+        assertThat(gateway.readOwnEntries(source.name())).as("records of the compressed file").contains("two");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -193,6 +194,19 @@ final class CredentialChangeIT {
                         new GatewayProcess(cluster, 3, "data_directory = 'other'", "syslog.allow_plain = false")))
                 .as("the log of a gateway whose senders all wait for receipts")
                 .doesNotContain("gap entry follows");
+    }
+
+    /** See journal/gateway-store-continuity.md. */
+    @Test
+    @ExpectedFailure(message = "(?s).*log after the second init.*")
+    void reportsALostStoreThatIsDeclaredNewAgain() throws Exception {
+        GatewayProcess gateway = new GatewayProcess(cluster, 2);
+        compareWithLog(gateway);
+        ClusterGenerator.deleteTree(gateway.getFile("gateway-data"));
+
+        assertThat(compareWithLog(new GatewayProcess(cluster, 2).declareNewStore(false)))
+                .as("log after the second init")
+                .contains("gap entry follows");
     }
 
     @Test
