@@ -10,6 +10,8 @@
 - A stall counts only if the status request behind the bundles is unanswered too. In an outage or a leader change nodes answer it.
 - It is at most a millisecond per outstanding byte, so a short bundle gets none.
 
+The first version relied on the hedger's status requests. Those stop once a resent bundle has waited long, so away from home no stall counted; the test failed in one of two runs. A large window now polls every node.
+
 Restarting the timeout at each byte was rejected, since a liar could read slowly for ever.
 
 **Cost.** With 45 members a narrow link wastes 15 attempts before the first extension. Once it is extended, a faulty node can hold a large bundle for that long.

@@ -61,10 +61,15 @@ final class StallDetector {
         long now = Futures.getTimeMillis();
         long sentMillis = Math.max(signedMillis, link.getConnectedMillis());
         long idleSinceMillis = Math.max(sentMillis, link.getProgressMillis());
-        if (connection.getMember() == shard.getSelector().getHome()
+        boolean isHome = connection.getMember() == shard.getSelector().getHome();
+        // Any node's answer shows that a long upload has ended.
+        if ((isHome || sentBytes >= SendWindow.MIN_LIMIT_BYTES)
                 && now - Math.max(idleSinceMillis, polledMillis) >= POLL_INTERVAL_MILLIS) {
             polledMillis = now;
-            shard.handle(connection.call(new Request.GetStatus(), NodeStatus.class), this::recordStatus, _ -> {});
+            shard.handle(
+                    connection.call(new Request.GetStatus(), NodeStatus.class),
+                    isHome ? this::recordStatus : _ -> {},
+                    _ -> {});
         }
         long explainedMillis = Math.clamp(shardPausedMillis, sentMillis, sentMillis + MAX_EXPLAINED_MILLIS);
         long timeoutMillis = TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2);

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.Base64;
+import java.util.Random;
 import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -227,7 +229,11 @@ final class AppenderIT {
 
     @Test
     void refusesForGoodABatchThatExceedsTheSpool() {
-        assertThatThrownBy(() -> appendBatch(60, "text/plain", "large", ("x".repeat(200_000) + "\n").repeat(6)))
+        byte[] random = new byte[1200_000];
+        new Random(1).nextBytes(random);
+        String lines = Base64.getMimeEncoder(200_000, new byte[] {'\n'}).encodeToString(random);
+
+        assertThatThrownBy(() -> appendBatch(60, "text/plain", "large", lines))
                 .cause()
                 .hasMessageContaining("1048576")
                 .isInstanceOfSatisfying(
