@@ -85,7 +85,9 @@ final class NodeConnection implements ConnectionHandler {
             if (closeCause != null) {
                 response.completeExceptionally(closeCause);
             } else {
-                calls.put(send(request), new Call(response, Futures.getTimeMillis(), responseType == Response.Page.class));
+                calls.put(
+                        send(request),
+                        new Call(response, Futures.getTimeMillis(), responseType == Response.Page.class));
             }
         });
         return response.thenApply(message -> {
@@ -108,7 +110,9 @@ final class NodeConnection implements ConnectionHandler {
 
     /** Returns how long the oldest unanswered call has waited, or 0. */
     long getCallWaitMillis() {
-        return calls.isEmpty() ? 0 : Futures.getTimeMillis() - calls.values().iterator().next().startMillis();
+        return calls.isEmpty()
+                ? 0
+                : Futures.getTimeMillis() - calls.values().iterator().next().startMillis();
     }
 
     void close() {
@@ -149,7 +153,9 @@ final class NodeConnection implements ConnectionHandler {
             return;
         }
         boolean awaitsPage = calls.values().stream().anyMatch(Call::isPage);
-        long timeoutMillis = CALL_TIMEOUT_MILLIS + uploadMillis + (awaitsPage ? shard.getPageExtension().getMillis() : 0);
+        long timeoutMillis = CALL_TIMEOUT_MILLIS
+                + uploadMillis
+                + (awaitsPage ? shard.getPageExtension().getMillis() : 0);
         if (Objects.requireNonNull(connection).isSilent()) {
             fail(new IOException("the connection to member " + member + " is silent"));
         } else if (getCallWaitMillis() > timeoutMillis) {

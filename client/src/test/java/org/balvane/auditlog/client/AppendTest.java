@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.balvane.auditlog.client.AppendException.Reason;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;

@@ -502,7 +502,8 @@ final class MockShard implements AutoCloseable {
 
         @Override
         public void onClosed(Connection connection, String reason) {
- isClosed = true; }
+            isClosed = true;
+        }
 
         private void send(Connection connection, long requestId, Response honest) {
             Response response =

@@ -23,7 +23,10 @@ final class OverloadTest extends ClientTestBase {
         shard.uploadMillis = NodeConnection.CALL_TIMEOUT_MILLIS + 1000;
         client = shard.openClient(ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(90)));
 
-        assertThat(client.append(createEntry("x".repeat(Limits.MAX_ENTRY_BYTES))).get().getIndex()).isZero();
+        assertThat(client.append(createEntry("x".repeat(Limits.MAX_ENTRY_BYTES)))
+                        .get()
+                        .getIndex())
+                .isZero();
     }
 
     /** Offers 100 entries a second to a shard that saves about 25. They all fit into the buffer. */

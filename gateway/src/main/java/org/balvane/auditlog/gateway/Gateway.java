@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway;
 
-import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +36,7 @@ import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.LostReceipts;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import org.balvane.auditlog.gateway.store.RetryScope;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.StoreContext;
@@ -44,7 +44,6 @@ import org.balvane.auditlog.gateway.store.StoreExpiry;
 import org.balvane.auditlog.gateway.store.StoreGaps;
 import org.balvane.auditlog.gateway.store.StoreOrigin;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,12 +101,7 @@ public final class Gateway {
         ContinuityCheck continuity = new ContinuityCheck(database, spoolClient, earlierProducers, storeGaps, origin);
         StoreContext store = new StoreContext(database, receipts, spoolClient, earlierProducers, continuity, storeGaps);
         Spool requestSpool = new Spool(
-                store,
-                REQUEST_SPOOL,
-                requestStream,
-                REQUEST_SPOOL_BYTES,
-                selectRetryScope(settings),
-                supervisor);
+                store, REQUEST_SPOOL, requestStream, REQUEST_SPOOL_BYTES, selectRetryScope(settings), supervisor);
         Spool sourceSpool =
                 new Spool(store, SOURCE_SPOOL, sourceStream, settings.spoolBytes(), RetryScope.OWN_STORE, supervisor);
         StoreExpiry expiry = new StoreExpiry(
@@ -137,7 +131,13 @@ public final class Gateway {
         });
 
         ReceiptWriter receiptWriter = new ReceiptWriter(configurations::getChain);
-        Appender appender = new Appender(files, client, requestSpool, receipts, ReplacedTokens.load(database, files.callers().getTokenHashes(), Duration.ofDays(settings.retentionDays())));
+        Appender appender = new Appender(
+                files,
+                client,
+                requestSpool,
+                receipts,
+                ReplacedTokens.load(
+                        database, files.callers().getTokenHashes(), Duration.ofDays(settings.retentionDays())));
         // A read at the standby must not take over the stream of requests.
         AccessLog accessLog =
                 new AccessLog(files, settings.failover() == GatewaySettings.Failover.NONE ? requestSpool : sourceSpool);
@@ -147,7 +147,9 @@ public final class Gateway {
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(
-                        appender, receiptWriter, new DisclosureWriter(client, receiptWriter, files.sealer(), requestSpool)),
+                        appender,
+                        receiptWriter,
+                        new DisclosureWriter(client, receiptWriter, files.sealer(), requestSpool)),
                 new ReadEndpoints(client, receipts, receiptWriter, accessLog),
                 new FhirSearch(searches, settings.http().useTls()),
                 new AccountingPage(searches, client, receiptWriter),

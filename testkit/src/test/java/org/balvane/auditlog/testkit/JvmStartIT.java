@@ -28,6 +28,7 @@ final class JvmStartIT {
         builder.environment().put(variable, options);
 
         assertThat(builder.start().waitFor()).isEqualTo(exitCode);
-        assertThat(Files.readString(output)).isEqualTo(exitCode == 0 ? Auditlog.runSuccessfully(command, "--help") : "");
+        assertThat(Files.readString(output))
+                .isEqualTo(exitCode == 0 ? Auditlog.runSuccessfully(command, "--help") : "");
     }
 }

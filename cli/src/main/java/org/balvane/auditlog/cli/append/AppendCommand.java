@@ -64,7 +64,8 @@ public final class AppendCommand implements Callable<Integer> {
     @Option(
             names = "--id",
             paramLabel = "ID",
-            description = "Identifies the append, if its receipts go to a pipe, a device or a file that other appends use too.")
+            description =
+                    "Identifies the append, if its receipts go to a pipe, a device or a file that other appends use too.")
     @Nullable
     String id;
 
@@ -167,7 +168,8 @@ public final class AppendCommand implements Callable<Integer> {
                 getErrors().println("continuing the earlier append after " + first.ordinal() + " receipts");
             }
             ProducerId producer = state.findProducer();
-            ProducerStream stream = producer == null ? client.lockFreeStream() : client.lockOrShareStream(producer.stream());
+            ProducerStream stream =
+                    producer == null ? client.lockFreeStream() : client.lockOrShareStream(producer.stream());
             long recordCount = new AppendJob(stream, shard, input, entries, state, receipts, losses)
                     .run(
                             first,

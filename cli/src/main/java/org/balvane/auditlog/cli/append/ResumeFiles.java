@@ -1,21 +1,21 @@
 package org.balvane.auditlog.cli.append;
 
-import org.balvane.auditlog.format.json.TextFiles;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.TextFiles;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a {@link ResumeState}, which lie beside {@code base}: a receipts file or a {@link PipeState}. */
 record ResumeFiles(Path base) {
     /** The others count only beside the marker, so it is moved and deleted first. Only earlier releases wrote the last two. */
-    private static final List<String> SUFFIXES =
-            List.of(".resume", ".resume-input", ".resume-numberings", ".resume-id", ".resume-sample", ".resume-abandoned");
+    private static final List<String> SUFFIXES = List.of(
+            ".resume", ".resume-input", ".resume-numberings", ".resume-id", ".resume-sample", ".resume-abandoned");
 
     Path getMarker() {
         return addSuffix(SUFFIXES.get(0));

@@ -1,9 +1,8 @@
 package org.balvane.auditlog.cli.client;
 
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -86,7 +85,10 @@ public final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException, VerificationException, InterruptedException, ExecutionException {
         try (LogSource source = sourceOptions.openSource();
                 FileChannel lock = FileChannel.open(
-                        Path.of(cursorFile + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                        Path.of(cursorFile + ".lock"),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new CommandException(ExitCode.UNAVAILABLE, "another export uses " + cursorFile);
             }
@@ -104,7 +106,8 @@ public final class ExportCommand implements Callable<Integer> {
         if (member != null
                 && !member.equals(cursor.memberName())
                 && !member.equals(Integer.toString(cursor.member()))
-                && !cursor.listNames(source.fetchConfigurations(0, Integer.MAX_VALUE)).contains(member)) {
+                && !cursor.listNames(source.fetchConfigurations(0, Integer.MAX_VALUE))
+                        .contains(member)) {
             throw new FormatException(
                     "--member is " + member + ", but " + cursorFile + " is of member " + cursor.member());
         }
@@ -127,7 +130,8 @@ public final class ExportCommand implements Callable<Integer> {
         return cursor;
     }
 
-    private ExportCursor readOrCreateCursor(LogSource source) throws IOException, VerificationException, InterruptedException {
+    private ExportCursor readOrCreateCursor(LogSource source)
+            throws IOException, VerificationException, InterruptedException {
         ExportCursor cursor;
         try {
             cursor = ExportCursor.read(cursorFile, source.getConfigurations());
@@ -136,7 +140,8 @@ public final class ExportCommand implements Callable<Integer> {
         }
         // The filter would pass no entry, and the cursor would skip them all.
         if (cursor.listNames(source.getConfigurations()).isEmpty()
-                && cursor.listNames(source.fetchConfigurations(0, Integer.MAX_VALUE)).isEmpty()) {
+                && cursor.listNames(source.fetchConfigurations(0, Integer.MAX_VALUE))
+                        .isEmpty()) {
             throw new FormatException(cursorFile + ": member_name is '" + cursor.memberName() + "', but member "
                     + cursor.member() + " has not had that name in any known epoch");
         }
@@ -209,7 +214,8 @@ public final class ExportCommand implements Callable<Integer> {
      * Prints the member's entries of {@code page}. A later name of its number may be the same organization's, as after a lifted ban, or
      * another's, so the export stops before such an entry unless the client or {@code --member} has that name.
      */
-    private void printPage(LogSource source, KeyRing keys, ExportOutput output, List<LogEntry> page) throws IOException {
+    private void printPage(LogSource source, KeyRing keys, ExportOutput output, List<LogEntry> page)
+            throws IOException {
         ExportCursor cursor = output.getCursor();
         List<String> names = cursor.listNames(source.getConfigurations());
         boolean isOwnClient = source instanceof ClusterSource cluster

@@ -1,8 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
-import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,6 +14,7 @@ import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.json.Json;
+import org.jspecify.annotations.Nullable;
 
 /** Prints pages of several shards, and saves a cursor that is never ahead of the output. Thread-safe. */
 final class ExportOutput implements Closeable {

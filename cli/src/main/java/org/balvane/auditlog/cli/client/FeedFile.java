@@ -42,7 +42,9 @@ final class FeedFile {
     }
 
     long readSize() throws IOException {
-        return reopened == null ? Files.size(STANDARD_OUTPUT) : reopened.getChannel().size();
+        return reopened == null
+                ? Files.size(STANDARD_OUTPUT)
+                : reopened.getChannel().size();
     }
 
     /** Returns whether the file that is written has lost its name. A rotation may have compressed it before the last write. */
@@ -64,7 +66,8 @@ final class FeedFile {
             if (key == null) {
                 throw new IOException("there is no new file");
             }
-            FileOutputStream successor = new FileOutputStream(Objects.requireNonNull(path).toFile(), true);
+            FileOutputStream successor =
+                    new FileOutputStream(Objects.requireNonNull(path).toFile(), true);
             if (reopened != null) {
                 reopened.close();
             }

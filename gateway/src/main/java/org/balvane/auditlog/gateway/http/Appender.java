@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.client.seal.EntryKeys;
-import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
@@ -27,6 +25,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.client.seal.EntryKeys;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SpooledSeal;
 import org.balvane.auditlog.format.Bytes;
@@ -44,6 +43,7 @@ import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.ReceiptUnavailable;
+import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.SpoolRefusal;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,12 @@ public final class Appender {
     private final Bytes authorId;
     private final AppendFailures failures = new AppendFailures();
 
-    public Appender(GatewayFiles files, AuditLogClient client, Spool spool, ReceiptStore receipts, ReplacedTokens replacedTokens) {
+    public Appender(
+            GatewayFiles files,
+            AuditLogClient client,
+            Spool spool,
+            ReceiptStore receipts,
+            ReplacedTokens replacedTokens) {
         this.replacedTokens = replacedTokens;
         this.files = files;
         this.client = client;
@@ -391,7 +396,10 @@ public final class Appender {
                 if (retry != null && identity != null && sealer != null && replacedTokenHash != null) {
                     group = group.withIdentity(ReplacedTokens.createSaltAlias(
                             sealer.computeSalt(entry, identity.toBytes()),
-                            sealer.computeSalt(entry, retry.identifyEntry(replacedTokenHash, ordinal).toBytes())));
+                            sealer.computeSalt(
+                                    entry,
+                                    retry.identifyEntry(replacedTokenHash, ordinal)
+                                            .toBytes())));
                 }
                 // Only a record's first entry is disclosed.
                 if (retry != null && maskedKeys != null && entryGroups.size() == firstOrdinal) {
@@ -407,7 +415,8 @@ public final class Appender {
     private @Nullable Idempotency maskEntryKey(MaskedEntryKeys maskedKeys, Entry spooled) {
         Bytes storedEntry = SpooledSeal.bindAuthor(spooled, authorId).data();
         try {
-            Bytes entryKey = new EntryKeys(files.sealer(), client.getConfig().getSealingDirectory()).findEntryKey(storedEntry);
+            Bytes entryKey =
+                    new EntryKeys(files.sealer(), client.getConfig().getSealingDirectory()).findEntryKey(storedEntry);
             return entryKey == null ? null : maskedKeys.createRow(storedEntry, entryKey);
         } catch (IOException e) {
             throw new HttpError(

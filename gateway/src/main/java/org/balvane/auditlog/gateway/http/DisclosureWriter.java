@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.gateway.store.Spool;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -31,6 +30,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.gateway.store.Spool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,9 @@ public final class DisclosureWriter {
     }
 
     CompletableFuture<Reply> createReply(Call call, HttpResponseStatus status, Receipt receipt) {
-        return fetchFirstWindow(new MaskedEntryKeys(call.computeRequestHash()), List.of(receipt).iterator())
+        return fetchFirstWindow(
+                        new MaskedEntryKeys(call.computeRequestHash()),
+                        List.of(receipt).iterator())
                 .thenApply(window -> Reply.create(status, Reply.JSON, output -> writeWindow(window, output)));
     }
 

@@ -42,7 +42,12 @@ public final class SourceDirectory {
      * @param links the matching names that are symbolic links, also if their target is missing
      * @param modifiedTime that of the directory, which changes when a file is created, renamed or deleted
      */
-    record Scan(List<FileListing> files, Map<String, String> problemsByName, List<Path> links, FileTime modifiedTime, long startMillis) {}
+    record Scan(
+            List<FileListing> files,
+            Map<String, String> problemsByName,
+            List<Path> links,
+            FileTime modifiedTime,
+            long startMillis) {}
 
     private final Path directory;
     private final FileSource source;

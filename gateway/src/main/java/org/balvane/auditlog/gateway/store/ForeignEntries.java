@@ -1,9 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.balvane.auditlog.client.UnavailableException;
-import org.balvane.auditlog.format.Leaf;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,17 +8,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.client.seal.SpooledSeal;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
@@ -221,7 +221,8 @@ final class ForeignEntries {
     }
 
     /** Imports the last of the entries from {@code firstIndex} up to {@code endIndex}, and returns whether those were all. */
-    private boolean importOlderEntries(long firstIndex, long endIndex, Set<ProducerId> producers, Consumer<Leaf> visitor)
+    private boolean importOlderEntries(
+            long firstIndex, long endIndex, Set<ProducerId> producers, Consumer<Leaf> visitor)
             throws IOException, VerificationException, InterruptedException {
         long nextIndex = Math.max(firstIndex, endIndex - MAX_OLDER_ENTRY_COUNT);
         boolean isComplete = nextIndex == firstIndex;
@@ -237,7 +238,8 @@ final class ForeignEntries {
                 nextIndex = page.getLast().getIndex() + 1;
             }
         } catch (PrunedException | UnavailableException e) {
-            // An outage of the whole shard fails here, and is retried. One of its old history must not stop the appends.
+            // An outage of the whole shard fails here, and is retried. One of its old history must not stop the
+            // appends.
             var _ = context.client().fetchCheckpoint(shard);
             LOG.debug("Shard {}: cannot read the entries from index {}", shard, nextIndex, e);
             return false;

@@ -29,7 +29,10 @@ public final class ReplacedTokens {
     public static ReplacedTokens load(Database database, Map<String, Hash> tokenHashesByCaller, Duration retention) {
         Map<String, Replaced> replacedByCaller = new HashMap<>();
         tokenHashesByCaller.forEach((caller, current) -> {
-            Bytes key = new Encoder().writeString("token-hashes").writeString(caller).toBytes();
+            Bytes key = new Encoder()
+                    .writeString("token-hashes")
+                    .writeString(caller)
+                    .toBytes();
             Bytes stored = database.find(Table.DEFAULT, key);
             Replaced replaced = stored == null ? new Replaced(current, 0) : readReplaced(stored, current, retention);
             replacedByCaller.put(caller, replaced);

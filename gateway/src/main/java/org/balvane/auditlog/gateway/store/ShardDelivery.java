@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.balvane.auditlog.format.Leaf;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -10,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.VerificationException;

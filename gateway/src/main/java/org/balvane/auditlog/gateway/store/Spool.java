@@ -64,7 +64,9 @@ public final class Spool {
             if (outer == null) {
                 return this;
             }
-            return idempotency == null ? new Group(entries, subgroups, outer) : new Group(List.of(), List.of(this), outer);
+            return idempotency == null
+                    ? new Group(entries, subgroups, outer)
+                    : new Group(List.of(), List.of(this), outer);
         }
 
         private static long estimateMemoryBytes(List<Group> groups) {

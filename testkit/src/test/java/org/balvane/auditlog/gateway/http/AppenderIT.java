@@ -1,8 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.Base64;
-import java.util.Random;
-import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,10 +17,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +47,7 @@ import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.ReceiptUnavailable;
+import org.balvane.auditlog.gateway.store.ReplacedTokens;
 import org.balvane.auditlog.gateway.store.RetryScope;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.StoreContext;
@@ -238,7 +238,8 @@ final class AppenderIT {
                 .hasMessageContaining("1048576")
                 .isInstanceOfSatisfying(
                         HttpError.class,
-                        error -> assertThat(error.toReply(false).status().code()).isEqualTo(413));
+                        error ->
+                                assertThat(error.toReply(false).status().code()).isEqualTo(413));
     }
 
     @Test

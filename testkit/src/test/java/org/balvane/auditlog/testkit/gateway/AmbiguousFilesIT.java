@@ -1,8 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import java.util.zip.GZIPOutputStream;
-import java.io.OutputStream;
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
@@ -10,6 +7,7 @@ import static org.balvane.auditlog.testkit.gateway.FollowedSource.createTimedRec
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +21,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -137,9 +137,13 @@ class AmbiguousFilesIT {
         FollowedSource source = saveFile("lines", records);
 
         source.appendLines("b.log", records);
-        GatewayProcess.waitUntil("a gap entry", () -> gateway.readGapCauses(source.name()).stream().anyMatch(cause -> cause.endsWith("_duplicate")));
+        GatewayProcess.waitUntil(
+                "a gap entry",
+                () -> gateway.readGapCauses(source.name()).stream().anyMatch(cause -> cause.endsWith("_duplicate")));
 
-        assertThat(gateway.readOwnEntries(source.name())).as("records of both writers").hasSize(2);
+        assertThat(gateway.readOwnEntries(source.name()))
+                .as("records of both writers")
+                .hasSize(2);
     }
 
     @Test
@@ -153,9 +157,12 @@ class AmbiguousFilesIT {
         replaceFile(source, List.of("three"));
 
         gateway.start();
-        GatewayProcess.waitUntil("the new file", () -> gateway.readOwnEntries(source.name()).contains("three"));
+        GatewayProcess.waitUntil(
+                "the new file", () -> gateway.readOwnEntries(source.name()).contains("three"));
 
-        assertThat(gateway.readOwnEntries(source.name())).as("records of the compressed file").contains("two");
+        assertThat(gateway.readOwnEntries(source.name()))
+                .as("records of the compressed file")
+                .contains("two");
     }
 
     @Test

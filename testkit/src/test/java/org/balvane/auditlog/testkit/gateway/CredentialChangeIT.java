@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;

@@ -91,7 +91,8 @@ final class DisclosedAppendIT {
                             .post("/v1/entries?disclose=true", "a", "Idempotency-Key", "a")
                             .body())
                     .isEqualTo(first.body());
-            HttpResponse<String> refused = other.post("/v1/entries?disclose=true", "undisclosed", "Idempotency-Key", "undisclosed");
+            HttpResponse<String> refused =
+                    other.post("/v1/entries?disclose=true", "undisclosed", "Idempotency-Key", "undisclosed");
             assertThat(refused.statusCode()).isEqualTo(403);
             assertThat(refused.body()).contains("the entries are saved", "identity");
 

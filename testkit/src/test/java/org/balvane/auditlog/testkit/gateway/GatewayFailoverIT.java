@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.launcher.ClusterGenerator;
-import org.apache.commons.io.file.PathUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -25,10 +23,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.commons.io.file.PathUtils;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
@@ -284,7 +284,8 @@ final class GatewayFailoverIT {
         long index;
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
             index = saveEntryAfterBackup(gateway, "retried");
-            assertThat(saveEntry(new AtomicReference<>(gateway.start()), "retried")).isEqualTo(index);
+            assertThat(saveEntry(new AtomicReference<>(gateway.start()), "retried"))
+                    .isEqualTo(index);
         }
         try (GatewayProcess replacement = new GatewayProcess(cluster, 0, "data_directory = 'new'")
                 .declareNewStore(true)
@@ -297,7 +298,8 @@ final class GatewayFailoverIT {
     void gatewayOfAPairReportsItsRestoredAndItsLostStore() throws Exception {
         try (GatewayProcess primary = createGateway(0, "primary").start()) {
             long index = saveEntryAfterBackup(primary, "retried");
-            assertThat(saveEntry(new AtomicReference<>(primary.start()), "retried")).isEqualTo(index);
+            assertThat(saveEntry(new AtomicReference<>(primary.start()), "retried"))
+                    .isEqualTo(index);
             waitUntil("the restore has a gap entry", () -> countLostStores(primary) == 1);
 
             primary.kill();

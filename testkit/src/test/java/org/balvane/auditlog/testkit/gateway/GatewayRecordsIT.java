@@ -187,7 +187,9 @@ class GatewayRecordsIT {
         new Random(1).nextBytes(random);
         byte[] lines = Base64.getMimeEncoder(200_000, new byte[] {'\n'}).encode(random);
 
-        assertThat(gateway.post("/v1/batches", lines, "Content-Type", "text/plain").statusCode()).isEqualTo(200);
+        assertThat(gateway.post("/v1/batches", lines, "Content-Type", "text/plain")
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.format.ExternalPrograms;
-import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -78,7 +78,9 @@ final class IncrementalCommandsIT {
                     Files.move(feed, root.resolve(key));
                     Files.createFile(feed);
                     lines = appendLines(cluster, 0, key, 1);
-                    GatewayProcess.waitUntil("the new feed has a line", () -> Files.readString(feed).endsWith("\n"));
+                    GatewayProcess.waitUntil(
+                            "the new feed has a line",
+                            () -> Files.readString(feed).endsWith("\n"));
                 }
                 terminated.destroy();
                 terminated.waitFor();
