@@ -1,15 +1,15 @@
 package org.balvane.auditlog.archive;
 
-import org.balvane.auditlog.format.json.Json;
-import java.util.Map;
-import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.SegmentRange;
 
@@ -38,15 +38,18 @@ public final class DeletionLock implements Closeable {
      * @param heightsByMember for the members that the caller has listed, the height up to which it may delete their copies. The lock does
      *     not block their later segments, so a killed process blocks only a member that registers afterwards
      */
-    public static DeletionLock acquire(Archive archive, int shard, long lastHeight, Map<String, Long> heightsByMember) throws IOException {
+    public static DeletionLock acquire(Archive archive, int shard, long lastHeight, Map<String, Long> heightsByMember)
+            throws IOException {
         String key = getPrefix(shard) + lastHeight + "." + UUID.randomUUID() + ".lock";
-        archive.writeFile(key + MEMBERS_SUFFIX, Json.format(new Members(heightsByMember)).getBytes(StandardCharsets.UTF_8));
+        archive.writeFile(
+                key + MEMBERS_SUFFIX, Json.format(new Members(heightsByMember)).getBytes(StandardCharsets.UTF_8));
         archive.writeFile(key, new byte[0]);
         return new DeletionLock(archive, key);
     }
 
     /** Returns the key of a lock that is held on the copy that {@code memberName} has of the segment of {@code range}. */
-    public static Optional<String> findHeld(Archive archive, int shard, SegmentRange range, String memberName) throws IOException {
+    public static Optional<String> findHeld(Archive archive, int shard, SegmentRange range, String memberName)
+            throws IOException {
         List<Archive.StoredFile> files = archive.listFiles(getPrefix(shard));
         for (Archive.StoredFile file : files) {
             Matcher name = KEY.matcher(file.key());

@@ -24,7 +24,8 @@ public final class FragmentTransfer {
         for (Archive.StoredFile file : source.listFiles(parent)) {
             if (keyPattern.matcher(file.key()).matches()) {
                 fileCount++;
-                if (sizesByKey.getOrDefault(file.key(), -1L) != file.size() || !target.useFile(file.key(), CodedDirectory::isIntactFile)) {
+                if (sizesByKey.getOrDefault(file.key(), -1L) != file.size()
+                        || !target.useFile(file.key(), CodedDirectory::isIntactFile)) {
                     source.useFile(file.key(), path -> {
                         target.replaceFile(file.key(), path);
                         return path;

@@ -1,16 +1,16 @@
 package org.balvane.auditlog.archive;
 
-import org.balvane.auditlog.format.history.RetentionPolicy;
-import org.balvane.auditlog.custody.BindingPolicies;
-import org.balvane.auditlog.audit.Audit;
-import java.util.Optional;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
+import org.balvane.auditlog.audit.Audit;
+import org.balvane.auditlog.custody.BindingPolicies;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -67,17 +67,20 @@ public record NodeExpiries(
     }
 
     /** Returns whether the node has not applied {@code expiry} yet, and a policy that it knows keeps those entries. */
-    private static boolean isForbidden(Expiry expiry, DataDirectory directory, ConfigurationChain chain, PrintWriter warnings)
+    private static boolean isForbidden(
+            Expiry expiry, DataDirectory directory, ConfigurationChain chain, PrintWriter warnings)
             throws IOException, VerificationException {
         if (directory.readExpiredHeight() >= expiry.header().height()) {
             return false;
         }
-        BindingPolicies policies = new BindingPolicies(chain, directory.readSuccessors().getLastEpoch());
+        BindingPolicies policies =
+                new BindingPolicies(chain, directory.readSuccessors().getLastEpoch());
         try {
             Optional.ofNullable(Audit.readNodeState(chain, directory.getPath())).ifPresent(policies::addSuccessors);
         } catch (VerificationException e) {
             // A node with a full disk cannot repair its segment before a prune.
-            warnings.println("warning: the retention policy in the node's newest segment is unknown: " + e.getMessage());
+            warnings.println(
+                    "warning: the retention policy in the node's newest segment is unknown: " + e.getMessage());
         }
         RetentionPolicy policy = policies.findStrictest();
         // The node's log time may lag, and expire has compared the retention with the archive's.

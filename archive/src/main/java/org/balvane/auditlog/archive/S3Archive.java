@@ -1,7 +1,5 @@
 package org.balvane.auditlog.archive;
 
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.core.ResponseBytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -29,6 +27,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -37,6 +36,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -231,8 +231,8 @@ public final class S3Archive implements Archive {
         Long announcedLength = part.response().contentLength();
         // A cut or misrouted response must not look like a damaged object.
         if (content.length() > length || (announcedLength != null && announcedLength != content.length())) {
-            throw new IOException(location + " at " + settings.endpoint() + " sent " + content.length() + " bytes of " + key
-                    + " at offset " + offset + "; expected " + length);
+            throw new IOException(location + " at " + settings.endpoint() + " sent " + content.length() + " bytes of "
+                    + key + " at offset " + offset + "; expected " + length);
         }
         return content;
     }

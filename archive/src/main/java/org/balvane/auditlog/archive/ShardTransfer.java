@@ -1,11 +1,10 @@
 package org.balvane.auditlog.archive;
 
-import org.balvane.auditlog.custody.SegmentRebuilder;
-import java.util.Comparator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.audit.VerifiedSegment;
+import org.balvane.auditlog.custody.SegmentRebuilder;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
@@ -163,7 +163,8 @@ public final class ShardTransfer {
      * @param expiry excuses the gaps that it covers
      */
     public List<SegmentRange> printVerdict(
-            String verb, SegmentRange expected, @Nullable Expiry expiry, PrintWriter output) throws IOException, VerificationException {
+            String verb, SegmentRange expected, @Nullable Expiry expiry, PrintWriter output)
+            throws IOException, VerificationException {
         if (expiry != null && expiry.getRange().findGaps(verifiedRanges).isEmpty()) {
             return printVerdict(verb, expected, null, output);
         }
@@ -206,7 +207,8 @@ public final class ShardTransfer {
     }
 
     /** Returns the last of {@code gaps} that no node can fill, since the newest verified segment shows its coded ranges as expired, or null. */
-    private @Nullable SegmentRange findLastExpiredGap(List<SegmentRange> gaps) throws IOException, VerificationException {
+    private @Nullable SegmentRange findLastExpiredGap(List<SegmentRange> gaps)
+            throws IOException, VerificationException {
         SegmentRange newest = verifiedRanges.stream()
                 .max(Comparator.comparingLong(SegmentRange::lastHeight))
                 .orElse(null);
@@ -215,12 +217,14 @@ public final class ShardTransfer {
         }
         long expiredHeight;
         try {
-            expiredHeight = target.readEndState(shard, newest).getRanges().expired().lastHeight();
+            expiredHeight =
+                    target.readEndState(shard, newest).getRanges().expired().lastHeight();
         } catch (ColdStorageException _) {
             return null;
         }
         return gaps.reversed().stream()
-                .filter(gap -> expiredHeight > 0 && gap.lastHeight() <= expiredHeight + SegmentRebuilder.MAX_START_DISTANCE)
+                .filter(gap ->
+                        expiredHeight > 0 && gap.lastHeight() <= expiredHeight + SegmentRebuilder.MAX_START_DISTANCE)
                 .findFirst()
                 .orElse(null);
     }

@@ -1,8 +1,5 @@
 package org.balvane.auditlog.archive;
 
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import org.balvane.auditlog.ledger.LedgerState;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,10 +7,12 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.DataDirectory;
@@ -84,7 +84,9 @@ public final class VerifiedArchive implements Closeable {
     /** Returns the verified state after the segment of {@code range}. */
     public LedgerState readEndState(int shard, SegmentRange range) throws IOException, VerificationException {
         String key = Archive.getKey(shard, range);
-        return archive.useFile(key, path -> Optional.ofNullable(Audit.readEndState(genesis, SegmentFile.ofSealed(path, range))))
+        return archive.useFile(
+                        key,
+                        path -> Optional.ofNullable(Audit.readEndState(genesis, SegmentFile.ofSealed(path, range))))
                 .orElseThrow(() -> new NoSuchFileException(key + " in " + archive));
     }
 
@@ -159,7 +161,8 @@ public final class VerifiedArchive implements Closeable {
      * Throws unless the archived copy of the {@code part} of {@code file} exists, is another file, would survive a power loss, and is
      * not being deleted. The node's member must be registered first; see {@link DeletionLock}.
      */
-    public void syncCopy(int shard, SegmentFile file, SegmentRange part, String memberName) throws IOException { refuseSameFile(shard, file);
+    public void syncCopy(int shard, SegmentFile file, SegmentRange part, String memberName) throws IOException {
+        refuseSameFile(shard, file);
         Optional<String> lockKey = DeletionLock.findHeld(archive, shard, part, memberName);
         if (lockKey.isPresent()) {
             throw new IOException(

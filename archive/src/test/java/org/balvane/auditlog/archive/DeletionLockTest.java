@@ -34,7 +34,8 @@ class DeletionLockTest {
             listing.reloadMembers();
 
             assertThat(listing.getMemberNames().contains("newcomer")
-                            || DeletionLock.findHeld(pruning, 0, range, "newcomer").isPresent())
+                            || DeletionLock.findHeld(pruning, 0, range, "newcomer")
+                                    .isPresent())
                     .as("the expiry sees the member, or the prune sees the lock")
                     .isTrue();
         }
@@ -44,12 +45,13 @@ class DeletionLockTest {
     private Archive mountWithCache() throws IOException {
         Archive shared = new DirectoryArchive(directory);
         Map<String, List<Archive.StoredFile>> listings = new HashMap<>();
-        return (Archive) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Archive.class}, (_, method, arguments) -> {
-            if (method.getName().equals("listFiles") && arguments[0] instanceof String prefix) {
-                listings.putIfAbsent(prefix, shared.listFiles(prefix));
-                return listings.get(prefix);
-            }
-            return method.invoke(shared, arguments);
-        });
+        return (Archive) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Archive.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("listFiles") && arguments[0] instanceof String prefix) {
+                        listings.putIfAbsent(prefix, shared.listFiles(prefix));
+                        return listings.get(prefix);
+                    }
+                    return method.invoke(shared, arguments);
+                });
     }
 }

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.storage.SegmentFiles;
-import org.balvane.auditlog.custody.SegmentRebuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +21,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.balvane.auditlog.custody.CodedDirectory;
 import org.balvane.auditlog.custody.LogPeriod;
+import org.balvane.auditlog.custody.SegmentRebuilder;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -36,6 +35,7 @@ import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 
@@ -247,7 +247,10 @@ public final class Audit implements Closeable {
             files.addAll(added);
             addSegments(
                     genesis,
-                    new PeriodSelection(files, period).getFiles().stream().filter(Set.copyOf(added)::contains).toList(),
+                    new PeriodSelection(files, period)
+                            .getFiles().stream()
+                                    .filter(Set.copyOf(added)::contains)
+                                    .toList(),
                     _ -> {});
         }
         if (!options.receiptFiles().isEmpty() || shards.values().stream().anyMatch(ShardAudit::hasGapInPeriod)) {
@@ -263,7 +266,8 @@ public final class Audit implements Closeable {
             if (SegmentVerifier.verify(genesis, file, false) instanceof SegmentResult.Valid valid) {
                 try {
                     chain = chain.extendAll(valid.end().getConfigurations().getSuccessors());
-                    Optional.ofNullable(shards.get(valid.start().origin().shard())).ifPresent(shard -> shard.addTimes(valid));
+                    Optional.ofNullable(shards.get(valid.start().origin().shard()))
+                            .ifPresent(shard -> shard.addTimes(valid));
                 } catch (VerificationException e) {
                     warnings.add(file.path() + ", which follows the period, was ignored: " + e.getMessage());
                 }
@@ -272,7 +276,8 @@ public final class Audit implements Closeable {
     }
 
     /** {@code first} is the inventory from before the verification of any segment. */
-    private void addCodedDirectories(List<Path> directories, SegmentInventory first, Rebuilder rebuilder) throws IOException {
+    private void addCodedDirectories(List<Path> directories, SegmentInventory first, Rebuilder rebuilder)
+            throws IOException {
         for (Path path : directories) {
             CodedDirectory directory = new CodedDirectory(path);
             int shard = directory.exists() ? directory.findShard(chain) : -1;
@@ -281,7 +286,10 @@ public final class Audit implements Closeable {
                         chain, shard, Objects.requireNonNullElse(options.period(), LogPeriod.ALL));
                 getShard(shard).addCodedRuns(verdicts, first.getClaimedCodedHeight(path));
                 getShard(shard).setReplay(rebuilder.findReplay(shard));
-                verdicts.stream().map(CodedDirectory.Verdict::problem).filter(Objects::nonNull).forEach(warnings::add);
+                verdicts.stream()
+                        .map(CodedDirectory.Verdict::problem)
+                        .filter(Objects::nonNull)
+                        .forEach(warnings::add);
             } else if (shard >= 0 && first.getClaimedCodedHeight(path) > 0) {
                 shardsWithOnlyFragments.add(shard);
             }
@@ -436,7 +444,7 @@ public final class Audit implements Closeable {
                 evidence.addAll(audit.getEvidence());
                 addWarnings(reports.getLast(), audit);
             } else if (options.wholeCluster() || shardsWithOnlyFragments.contains(shard)) {
- findings.add(
+                findings.add(
                         new Finding(Finding.Kind.MISSING_SHARD, shard, 1, 0, "no segment of this shard was found"));
             }
         }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.storage.Expiry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RetentionPolicy;
+import org.balvane.auditlog.storage.Expiry;
 
 /** Describes every difference between two configurations, for those who sign or audit a successor. */
 public final class ConfigurationChanges {
@@ -103,7 +103,8 @@ public final class ConfigurationChanges {
             case HistoryPolicy.FULL_COPY_SETTING -> "; nodes code older history and delete its full copies";
             case RetentionPolicy.RETENTION_SETTING ->
                 "; nodes delete coded history for good after " + formatDuration(Duration.ofMillis(value));
-            case Expiry.ACCEPTED_SETTING -> "; audits accept members' expiries from earlier epochs up to log time " + Instant.ofEpochMilli(value);
+            case Expiry.ACCEPTED_SETTING ->
+                "; audits accept members' expiries from earlier epochs up to log time " + Instant.ofEpochMilli(value);
             default ->
                 name.startsWith(RetentionPolicy.HOLD_SETTING_PREFIX)
                         ? "; nothing saved from " + Instant.ofEpochMilli(value) + " on is deleted"

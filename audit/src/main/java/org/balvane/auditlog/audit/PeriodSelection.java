@@ -1,16 +1,16 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.format.Handover;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentReader;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +44,12 @@ final class PeriodSelection {
             SegmentFile file = candidate.file();
             if (candidate.start() != null && period.isAfterEnd(candidate.start())) {
                 laterSizes.merge(candidate.shard(), candidate.start().treeSize(), Math::min);
-                int epoch = candidate.start().epoch() + (candidate.start().handover() == Handover.CONFIGURATION ? 1 : 0);
+                int epoch =
+                        candidate.start().epoch() + (candidate.start().handover() == Handover.CONFIGURATION ? 1 : 0);
                 laterEpochEnds.merge(
-                        List.of(candidate.shard(), epoch), file, BinaryOperator.maxBy(Comparator.comparingLong(SegmentFile::firstHeight)));
+                        List.of(candidate.shard(), epoch),
+                        file,
+                        BinaryOperator.maxBy(Comparator.comparingLong(SegmentFile::firstHeight)));
             } else if (file.range() == null
                     || file.range().lastHeight() > startHeights.getOrDefault(candidate.shard(), 0L)) {
                 files.add(file);

@@ -59,7 +59,8 @@ final class RetentionCheck {
     String findViolation(Expiry expiry) {
         int epoch = Math.min(expiry.signerEpoch(), lastTimes.lastKey());
         Map.Entry<Integer, Long> nextStart = firstTimes.higherEntry(epoch);
-        Long cutoffMillis = findViolatedCutoff(expiry, epoch, (nextStart == null ? lastTimes.lastEntry() : nextStart).getValue());
+        Long cutoffMillis =
+                findViolatedCutoff(expiry, epoch, (nextStart == null ? lastTimes.lastEntry() : nextStart).getValue());
         return cutoffMillis == null
                 ? null
                 : expiry + ", but the retention policy of epoch " + epoch + " keeps the entries from "

@@ -118,7 +118,7 @@ public final class SegmentInventory {
                 // One file's name makes a directory a data directory, so that must not hide the segments in the rest of
                 // it.
                 nodeDirectories.addAll(SegmentFiles.listNodeDirectories(directory));
- return true;
+                return true;
             }
 
             @Override

@@ -1,8 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.custody.SegmentRebuilder;
-import org.balvane.auditlog.custody.CodedDirectory;
-import java.util.stream.Stream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -22,6 +19,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.custody.CodedDirectory;
+import org.balvane.auditlog.custody.SegmentRebuilder;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -103,7 +103,8 @@ final class ShardAudit implements Closeable {
     void addCodedRuns(List<CodedDirectory.Verdict> verdicts, long maxHeight) {
         for (CodedDirectory.Verdict verdict : verdicts) {
             codedRuns.add(verdict);
-            Stream.concat(Stream.of(verdict.start(), verdict.end()), verdict.epochEnds().stream()).forEach(retention::addHeader);
+            Stream.concat(Stream.of(verdict.start(), verdict.end()), verdict.epochEnds().stream())
+                    .forEach(retention::addHeader);
             long height = Math.min(verdict.end().height(), maxHeight);
             if (height > Math.max(requiredHeight, verdict.start().height())) {
                 requiredHeight = height;
@@ -115,8 +116,6 @@ final class ShardAudit implements Closeable {
     void setReplay(SegmentRebuilder.@Nullable Replay rebuilt) {
         replay = rebuilt;
     }
-
-    
 
     /** Returns the coded entries after the last segment, or null if there is none in the audited period. */
     private Coverage.@Nullable Span findCodedTail() {
@@ -139,9 +138,11 @@ final class ShardAudit implements Closeable {
     Optional<String> describeReplayedTail() {
         return Optional.ofNullable(findCodedTail())
                 .filter(_ -> isCodedTailReplayed())
-                .map(tail -> "shard " + shard + ": the " + (tail.end().size() - tail.start().size()) + " entries from index "
-                        + tail.start().size()
-                        + " match their signed headers, but follow the last stored checkpoint, so no segment holds them and their producers' signatures were not verified");
+                .map(
+                        tail -> "shard " + shard + ": the "
+                                + (tail.end().size() - tail.start().size()) + " entries from index "
+                                + tail.start().size()
+                                + " match their signed headers, but follow the last stored checkpoint, so no segment holds them and their producers' signatures were not verified");
     }
 
     /** Returns the height up to which the blocks after {@code height} are coded, in one directory or several. */
@@ -149,7 +150,8 @@ final class ShardAudit implements Closeable {
         NavigableMap<Long, Long> codedHeights = new TreeMap<>();
         for (CodedDirectory.Verdict run : codedRuns) {
             BlockHeader start = run.start();
-            boolean isLogStart = (bounds != null && bounds.isBeforeStart(start)) || retention.hasExpired(start.summary().timeMillis());
+            boolean isLogStart = (bounds != null && bounds.isBeforeStart(start))
+                    || retention.hasExpired(start.summary().timeMillis());
             codedHeights.merge(isLogStart ? 0 : start.height(), run.end().height(), Math::max);
         }
         long endHeight = height;
@@ -167,7 +169,9 @@ final class ShardAudit implements Closeable {
     void addTimes(SegmentResult.Valid segment) {
         retention.addHeader(segment.start());
         retention.addHeader(segment.end().getHeader());
-        segment.history().getActivations().forEach(activation -> retention.addActivation(activation.epoch(), activation.timeMillis()));
+        segment.history()
+                .getActivations()
+                .forEach(activation -> retention.addActivation(activation.epoch(), activation.timeMillis()));
     }
 
     boolean hasGapInPeriod() {
@@ -176,7 +180,7 @@ final class ShardAudit implements Closeable {
 
     /** Returns the end of the last gap whose retention has ended, or null. */
     private Coverage.@Nullable Position findRetentionEnd() {
-        
+
         return coverage.findGaps().reversed().stream()
                 .map(Coverage.Span::end)
                 .filter(end -> end.height() > getStartHeight() && retention.hasExpired(end.timeMillis()))
@@ -257,7 +261,7 @@ final class ShardAudit implements Closeable {
             bounds.addSegment(segment.start(), segment.end().getHeader());
         }
         history.merge(segment.history());
- addTimes(segment);
+        addTimes(segment);
         uncommitted.addAll(segment.uncommitted());
         for (long timeMillis : segment.windowTimes()) {
             if (!Instant.ofEpochMilli(timeMillis).isAfter(until)
@@ -436,8 +440,8 @@ final class ShardAudit implements Closeable {
     ShardReport createReport(boolean complete, ConfigurationChain chain) {
         Expiry expiry = findExpiry(chain);
         BlockHeader header = newest.getHeader();
- Coverage.Span codedTail = findCodedTail();
- List<Member> members = newest.getConfigurations().getNewest().members();
+        Coverage.Span codedTail = findCodedTail();
+        List<Member> members = newest.getConfigurations().getNewest().members();
         return new ShardReport(
                 shard,
                 coverage.getFirstIndex(

@@ -23,7 +23,7 @@ public record ShardReport(
         int shard,
         long firstIndex,
         long size,
- long codedTailSize,
+        long codedTailSize,
         String root,
         long height,
         int epoch,

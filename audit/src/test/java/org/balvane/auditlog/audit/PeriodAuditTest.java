@@ -77,9 +77,12 @@ class PeriodAuditTest {
         chain.appendEntries(10, 300);
         log = TestLogs.writeLog(directory.resolve("longer"), chain);
         Path receipts = TestLogs.writeReceipts(
-                directory.resolve("receipts"), TestLogs.createReceipts(chain), chain.getState().getConfigurations());
+                directory.resolve("receipts"),
+                TestLogs.createReceipts(chain),
+                chain.getState().getConfigurations());
 
-        assertThat(runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT), receipts).findings()).isEmpty();
+        assertThat(runAudit(createPeriod(FIRST_HEIGHT, END_HEIGHT), receipts).findings())
+                .isEmpty();
     }
 
     @Test
@@ -91,7 +94,10 @@ class PeriodAuditTest {
         AuditPeriod period = createPeriod(FIRST_HEIGHT, END_HEIGHT);
 
         AuditReport report = Audit.run(
-                cluster.chain, inventory, new AuditOptions(List.of(), true, period.until(), false, false, period), _ -> {});
+                cluster.chain,
+                inventory,
+                new AuditOptions(List.of(), true, period.until(), false, false, period),
+                _ -> {});
 
         assertThat(report.findings()).isEmpty();
     }

@@ -62,7 +62,8 @@ public final class ErrorHandler
         return switch (error) {
             case CommandException failure -> failure.getExitCode();
             case UnknownEpochException _, PrunedException _ -> ExitCode.BAD_INPUT;
-            case HistoryUnavailableException e when e.getReason() == HistoryUnavailableException.Reason.UNAVAILABLE -> ExitCode.UNAVAILABLE;
+            case HistoryUnavailableException e
+            when e.getReason() == HistoryUnavailableException.Reason.UNAVAILABLE -> ExitCode.UNAVAILABLE;
             case VerificationException _, HistoryUnavailableException _ -> ExitCode.VERIFICATION_FAILED;
             case FormatException _, FileSystemException _, ArchiveRefusalException _ -> ExitCode.BAD_INPUT;
             case IOException _, TimeoutException _ -> ExitCode.UNAVAILABLE;

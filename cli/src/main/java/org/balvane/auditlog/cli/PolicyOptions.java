@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli;
 
-import org.balvane.auditlog.storage.Expiry;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.history.RetentionPolicy;
+import org.balvane.auditlog.storage.Expiry;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,7 +51,8 @@ public final class PolicyOptions {
     @Option(
             names = "--accept-expiry",
             paramLabel = "TIME",
-            description = "Confirm that members had expired the entries up to this log time before the retention or hold that keeps them.")
+            description =
+                    "Confirm that members had expired the entries up to this log time before the retention or hold that keeps them.")
     private @Nullable Instant acceptedExpiry;
 
     /** Returns {@code extension} with the given options applied. */
@@ -76,7 +77,8 @@ public final class PolicyOptions {
         }
         if (acceptedExpiry != null) {
             if (acceptedExpiry.isAfter(Instant.now()) || acceptedExpiry.isBefore(Instant.EPOCH)) {
-                throw new FormatException("--accept-expiry is " + acceptedExpiry + "; expected a time from 1970 until now");
+                throw new FormatException(
+                        "--accept-expiry is " + acceptedExpiry + "; expected a time from 1970 until now");
             }
             settings.put(Expiry.ACCEPTED_SETTING, acceptedExpiry.toEpochMilli());
         }

@@ -1,16 +1,13 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.format.UnknownEpochException;
-import org.balvane.auditlog.format.Handover;
-import java.util.List;
-import java.util.ArrayList;
-import org.balvane.auditlog.storage.Disk;
-import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,10 +15,13 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** The range files of a data directory or of one node's directory in a {@link FragmentStore}, read from another process and trusted in nothing. */
@@ -34,7 +34,11 @@ public record CodedDirectory(Path path) {
      * @param epochEnds those of the headers that end an epoch
      * @param problem why the next range does not verify, or null if it is the end of the directory or the period
      */
-    public record Verdict(BlockHeader start, BlockHeader end, List<BlockHeader> epochEnds, @Nullable String problem) {}
+    public record Verdict(
+            BlockHeader start,
+            BlockHeader end,
+            List<BlockHeader> epochEnds,
+            @Nullable String problem) {}
 
     /** Returns the prefix of the keys of a shard's range files in a fragment store. It does not end in a slash. */
     public static String getStorePrefix(Origin origin) {
@@ -93,8 +97,11 @@ public record CodedDirectory(Path path) {
                     if (!parent.origin().equals(genesis.origin())) {
                         throw new VerificationException("it is of " + parent.origin());
                     }
-                    List<BlockHeader> headers = verifyHeaders(file, parent, chain).listHeaders();
-                    headers.stream().filter(header -> header.handover() == Handover.CONFIGURATION).forEach(epochEnds::add);
+                    List<BlockHeader> headers =
+                            verifyHeaders(file, parent, chain).listHeaders();
+                    headers.stream()
+                            .filter(header -> header.handover() == Handover.CONFIGURATION)
+                            .forEach(epochEnds::add);
                     start = last.height() == 0 ? parent : start;
                     last = headers.getLast();
                 } catch (InterruptedException _) {
@@ -105,7 +112,8 @@ public record CodedDirectory(Path path) {
                     break;
                 } catch (UnknownEpochException e) {
                     // The later files are of that epoch too.
-                    verdicts.add(new Verdict(start, last, epochEnds, filePath + " cannot be verified: " + e.getMessage()));
+                    verdicts.add(
+                            new Verdict(start, last, epochEnds, filePath + " cannot be verified: " + e.getMessage()));
                     return verdicts;
                 } catch (IOException | FormatException | VerificationException e) {
                     if (e instanceof IOException failure && Disk.isOutage(failure)) {
@@ -125,7 +133,9 @@ public record CodedDirectory(Path path) {
     public long findClaimedHeight() throws IOException {
         long number = getLayout().findLastNumber();
         RangeFile file = number < 0 ? null : findRangeFile(number);
-        return number < 0 ? 0 : file == null ? Long.MAX_VALUE : file.getCustody().range().lastHeight();
+        return number < 0
+                ? 0
+                : file == null ? Long.MAX_VALUE : file.getCustody().range().lastHeight();
     }
 
     /** Returns whether {@code file} is a range file whose hashes all match. */

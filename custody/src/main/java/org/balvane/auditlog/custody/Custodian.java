@@ -1,6 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.format.FormatException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.CustodyClaim;
 import org.balvane.auditlog.format.ExpiryCertificate;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.VerificationException;
@@ -114,7 +114,8 @@ final class Custodian {
     }
 
     /** Runs every step, and returns whether one made progress. If none did, throws the first failure. */
-    private static boolean runIndependently(Step... steps) throws IOException, VerificationException, InterruptedException {
+    private static boolean runIndependently(Step... steps)
+            throws IOException, VerificationException, InterruptedException {
         boolean hasProgressed = false;
         Step throwFailure = null;
         for (Step step : steps) {
@@ -130,7 +131,8 @@ final class Custodian {
     }
 
     /** Does the most urgent step towards holding every certified range, or else signs for the next. */
-    private boolean advanceCustody(LedgerState state, RangeSeries known) throws IOException, VerificationException, InterruptedException {
+    private boolean advanceCustody(LedgerState state, RangeSeries known)
+            throws IOException, VerificationException, InterruptedException {
         RangeSeries logged = state.getRanges().coded();
         if (store.holdExistingFiles()) {
             return true;
@@ -149,7 +151,8 @@ final class Custodian {
             try {
                 repairNextSuspect(state);
             } catch (HistoryUnavailableException e) {
-                // A range that nobody can rebuild must not fill the disks. Only a claim counts for a change of the voters.
+                // A range that nobody can rebuild must not fill the disks. Only a claim counts for a change of the
+                // voters.
                 if (e.getReason() == HistoryUnavailableException.Reason.GAP && known.equals(logged)) {
                     deleteFullCopies(known);
                     voteForNextRange(state);
@@ -160,7 +163,7 @@ final class Custodian {
             return true;
         } else if (known.equals(logged)) {
             return runIndependently(
-() -> claimCustody(state),
+                    () -> claimCustody(state),
                     () -> {
                         deleteFullCopies(known);
                         return hasMoved;
@@ -205,8 +208,8 @@ final class Custodian {
             claim = CustodyClaim.sign(state.getHeader().origin(), store.getMember(), epoch, rangeCount, signer);
             nextClaimNanos = System.nanoTime() + VoteCollector.RESEND_INTERVAL.toNanos();
             host.submitRecord(claim);
- }
- return false;
+        }
+        return false;
     }
 
     private void voteForExpiry(LedgerState state) throws IOException, InterruptedException {
@@ -255,7 +258,8 @@ final class Custodian {
             try {
                 restoreFile(custody, state);
             } catch (HistoryUnavailableException e) {
-                // A range that is lost, or that the reports of a disaster recovery have hidden, must not hold up the later ones.
+                // A range that is lost, or that the reports of a disaster recovery have hidden, must not hold up the
+                // later ones.
                 if (e.getReason() != HistoryUnavailableException.Reason.GAP
                         || !(precedesRecovery(custody, state) || hasEnoughPeersToCertify(state))
                         || !store.addSuspect(custody.range())) {
@@ -268,7 +272,9 @@ final class Custodian {
     }
 
     private boolean hasEnoughPeersToCertify(LedgerState state) throws InterruptedException {
-        return host.getConnectedPeers().size() + 1 >= CodeParameters.getRequiredHolderCount(state.getConfigurations().getNewest());
+        return host.getConnectedPeers().size() + 1
+                >= CodeParameters.getRequiredHolderCount(
+                        state.getConfigurations().getNewest());
     }
 
     private boolean precedesRecovery(Custody custody, LedgerState state) {

@@ -216,7 +216,8 @@ public final class CustodyService implements AutoCloseable {
                 nextWarningNanos = System.nanoTime() + MIN_WARNING_INTERVAL.toNanos();
             }
             boolean isLocalFailure = e instanceof HistoryUnavailableException unavailable
-                    && (unavailable.getReason() == HistoryUnavailableException.Reason.DAMAGED || unavailable.getReason() == HistoryUnavailableException.Reason.UNAVAILABLE);
+                    && (unavailable.getReason() == HistoryUnavailableException.Reason.DAMAGED
+                            || unavailable.getReason() == HistoryUnavailableException.Reason.UNAVAILABLE);
             Thread.sleep(isLocalFailure ? FAILURE_PAUSE : POLL_INTERVAL);
         }
         Thread.sleep(MIN_PAUSE);

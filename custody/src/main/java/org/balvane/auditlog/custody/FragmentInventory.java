@@ -1,8 +1,7 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.storage.Disk;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.history.CodeParameters;
 import org.balvane.auditlog.format.history.RangeDescriptor;
 import org.balvane.auditlog.ledger.CertifiedRanges;
+import org.balvane.auditlog.storage.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**

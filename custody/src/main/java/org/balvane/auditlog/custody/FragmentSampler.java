@@ -43,7 +43,9 @@ final class FragmentSampler {
             return false;
         }
         Custody custody = store.getCatalog().read(remainingNumbers.getFirst());
-        if (store.isHeld(custody.range().number()) && !store.isLost(custody.range()) && !store.scrub(custody, pacer::pace)) {
+        if (store.isHeld(custody.range().number())
+                && !store.isLost(custody.range())
+                && !store.scrub(custody, pacer::pace)) {
             sampledEpoch = -1;
         }
         remainingNumbers.removeFirst();

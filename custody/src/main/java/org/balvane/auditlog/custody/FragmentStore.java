@@ -1,34 +1,31 @@
 package org.balvane.auditlog.custody;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.UUID;
-import java.nio.file.Files;
-import java.time.Duration;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +50,12 @@ public final class FragmentStore implements Closeable {
     private final String prefix;
 
     /** A read from a socket or a hung mount ignores an interrupt, so the callers only wait for these threads. */
-    private final ExecutorService executor = new ThreadPoolExecutor(0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(),
+    private final ExecutorService executor = new ThreadPoolExecutor(
+            0,
+            MAX_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
             Thread.ofPlatform().name("fragment-store-", 0).daemon().factory());
 
     /** For reads. It is opened again after an outage, whose cause may be expired credentials. */
@@ -91,7 +93,8 @@ public final class FragmentStore implements Closeable {
         runOnNewArchive(MAINTENANCE_TIMEOUT, store -> {
             store.writeFile(key, content.toByteArray());
             try (Closeable _ = () -> deleteProbe(store, key, requiresDeletion)) {
-                if (store.describeFile(key).size() != content.length() || !store.readRange(key, 0, content.length()).equals(content)) {
+                if (store.describeFile(key).size() != content.length()
+                        || !store.readRange(key, 0, content.length()).equals(content)) {
                     throw new IOException(key + " differs from what was written");
                 }
             }
@@ -135,7 +138,8 @@ public final class FragmentStore implements Closeable {
 
     /** Creates or replaces a file atomically and durably. */
     void uploadFile(long number, Path source) throws IOException {
-        runOnNewArchive(addTransferTime(MAINTENANCE_TIMEOUT, Files.size(source)), store -> { store.replaceFile(getKey(number), source);
+        runOnNewArchive(addTransferTime(MAINTENANCE_TIMEOUT, Files.size(source)), store -> {
+            store.replaceFile(getKey(number), source);
             return source;
         });
     }
@@ -146,7 +150,8 @@ public final class FragmentStore implements Closeable {
     }
 
     void deleteFile(long number) throws IOException {
-        runOperation(number, MAINTENANCE_TIMEOUT, store -> { store.deleteFile(getKey(number));
+        runOperation(number, MAINTENANCE_TIMEOUT, store -> {
+            store.deleteFile(getKey(number));
             return number;
         });
     }
@@ -171,7 +176,8 @@ public final class FragmentStore implements Closeable {
     }
 
     /** Opening shows whether the whole store has gone, as an unmounted directory does, which would otherwise look empty. */
-    private <T> T runOnNewArchive(Duration timeout, Operation<T> operation) throws IOException { return awaitResult(timeout, () -> {
+    private <T> T runOnNewArchive(Duration timeout, Operation<T> operation) throws IOException {
+        return awaitResult(timeout, () -> {
             try (Archive store = opener.openArchive(location)) {
                 return operation.run(store);
             } catch (NoSuchFileException | FormatException e) {
@@ -225,7 +231,8 @@ public final class FragmentStore implements Closeable {
 
     private HistoryUnavailableException createOutage(String cause) {
         return new HistoryUnavailableException(
-                HistoryUnavailableException.Reason.UNAVAILABLE, "the fragment store " + location + " is unavailable: " + cause);
+                HistoryUnavailableException.Reason.UNAVAILABLE,
+                "the fragment store " + location + " is unavailable: " + cause);
     }
 
     /** The message of a file system's failure may be only a path. */
@@ -276,17 +283,22 @@ public final class FragmentStore implements Closeable {
 
         @Override
         public long readSize() throws IOException {
-            return runOperation(number, readTimeout, store -> store.describeFile(key).size());
+            return runOperation(
+                    number, readTimeout, store -> store.describeFile(key).size());
         }
 
         @Override
         public Bytes read(long offset, int length) throws IOException {
-            return length == 0 ? Bytes.EMPTY : runOperation(number, addTransferTime(readTimeout, length), store -> readExactly(store, offset, length));
+            return length == 0
+                    ? Bytes.EMPTY
+                    : runOperation(
+                            number, addTransferTime(readTimeout, length), store -> readExactly(store, offset, length));
         }
 
         @Override
         public void dropCachedContent() throws IOException {
-            runOperation(number, MAINTENANCE_TIMEOUT, store -> { store.dropCachedContent(key);
+            runOperation(number, MAINTENANCE_TIMEOUT, store -> {
+                store.dropCachedContent(key);
                 return key;
             });
         }
@@ -295,8 +307,6 @@ public final class FragmentStore implements Closeable {
         public String toString() {
             return key + " in " + location;
         }
-
-        
 
         private Bytes readExactly(Archive store, long offset, int length) throws IOException {
             Bytes part = store.readRange(key, offset, length);

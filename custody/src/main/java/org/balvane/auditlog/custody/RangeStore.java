@@ -2,7 +2,6 @@ package org.balvane.auditlog.custody;
 
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
@@ -333,8 +332,8 @@ public final class RangeStore {
                 && number >= expired.rangeCount()
                 && !isLost(custody.range())
                 && addSuspect(custody.range())
- && !Disk.isOutage(cause)) {
- onDamage.accept(description);
+                && !Disk.isOutage(cause)) {
+            onDamage.accept(description);
         }
         return HistoryUnavailableException.ofReadFailure(description, cause);
     }

@@ -1,8 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.storage.LogHistory;
-import org.balvane.auditlog.format.UnknownEpochException;
-import org.balvane.auditlog.format.Handover;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,14 +19,17 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.Custody;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Validation;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentReader;
@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentRebuilder {
     /** The first rebuilt segment starts at most this many blocks after the expired ranges, and those blocks are past their retention too. */
-    public static final int MAX_START_DISTANCE = LogHistory.TARGET_RANGE_BLOCK_COUNT + ExpiryPlanner.MAX_CHECKPOINT_DISTANCE;
+    public static final int MAX_START_DISTANCE =
+            LogHistory.TARGET_RANGE_BLOCK_COUNT + ExpiryPlanner.MAX_CHECKPOINT_DISTANCE;
 
     private final List<CodedDirectory> directories;
     private final LogPeriod period;
@@ -84,7 +85,8 @@ public final class SegmentRebuilder {
 
     /** Also puts into {@code replays}, by shard, how far it came. */
     public static Map<Integer, String> rebuildSegments(
-            ConfigurationChain chain, List<Path> paths, LogPeriod period, Path output, Map<Integer, Replay> replays) throws IOException {
+            ConfigurationChain chain, List<Path> paths, LogPeriod period, Path output, Map<Integer, Replay> replays)
+            throws IOException {
         SortedMap<Integer, List<CodedDirectory>> directoriesByShard = new TreeMap<>();
         for (Path path : paths) {
             CodedDirectory directory = new CodedDirectory(path);
@@ -220,11 +222,14 @@ public final class SegmentRebuilder {
         RangeStart start = content.readStart(custody);
         if (!hasStarted && start.parent().height() > 0) {
             // Fragments hold no earlier configuration, so the message names where to get them.
-            chain.findCommittee(origin, start.parent().epoch() + (start.parent().handover() == Handover.CONFIGURATION ? 1 : 0));
+            chain.findCommittee(
+                    origin, start.parent().epoch() + (start.parent().handover() == Handover.CONFIGURATION ? 1 : 0));
             // The signed headers of the range follow this parent, and so prove it.
             state = LedgerState.resume(chain, start.parent(), start.frontier(), start.state());
         }
-        long firstHeight = hasStarted && replay != null ? replay.firstHeight() : custody.range().firstHeight();
+        long firstHeight = hasStarted && replay != null
+                ? replay.firstHeight()
+                : custody.range().firstHeight();
         hasStarted = true;
         if (!start.parent().origin().equals(origin) || !start.equals(RangeStart.of(state))) {
             throw new VerificationException(custody.range() + " does not start with the state of the log");
@@ -286,7 +291,8 @@ public final class SegmentRebuilder {
         return null;
     }
 
-    private RangeHeaders selectHeaders(List<RangeFile> files, RangeStart start, ContentReader content) throws VerificationException {
+    private RangeHeaders selectHeaders(List<RangeFile> files, RangeStart start, ContentReader content)
+            throws VerificationException {
         String problem = "";
         for (RangeFile file : files) {
             try {
@@ -304,11 +310,14 @@ public final class SegmentRebuilder {
     }
 
     /** Extends the chain by the successors that the range of {@code file} activates. Their own signatures prove them. */
-    private void addConfigurations(RangeFile file, RangeStart start, ContentReader content) throws IOException, VerificationException {
+    private void addConfigurations(RangeFile file, RangeStart start, ContentReader content)
+            throws IOException, VerificationException {
         Custody custody = file.getCustody();
         RangeBlocks blocks = new RangeBlocks(custody, file.readHeaders(), start);
         LedgerState replayed = state;
-        for (long height = custody.range().firstHeight(); height <= custody.range().lastHeight(); height++) {
+        for (long height = custody.range().firstHeight();
+                height <= custody.range().lastHeight();
+                height++) {
             replayed = replayed.apply(blocks.readBlock(custody, height, content), Validation.TRUSTED);
         }
         chain = chain.extendAll(replayed.getConfigurations().getSuccessors());

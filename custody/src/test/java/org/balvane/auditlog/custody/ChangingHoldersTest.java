@@ -1,10 +1,10 @@
 package org.balvane.auditlog.custody;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
@@ -86,7 +86,8 @@ class ChangingHoldersTest {
         shard.appendBlocks(20);
         shard.certifyAll();
         shard.certifyAll();
-        assertThat(shard.getCoded().endIndex()).isEqualTo(chain.getState().getHeader().treeSize());
+        assertThat(shard.getCoded().endIndex())
+                .isEqualTo(chain.getState().getHeader().treeSize());
 
         announceChange(1, MemberSet.EMPTY);
         while (shard.runRound()) {}

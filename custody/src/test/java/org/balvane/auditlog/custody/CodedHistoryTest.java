@@ -1,8 +1,8 @@
 package org.balvane.auditlog.custody;
 
-import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -321,10 +321,16 @@ class CodedHistoryTest {
 
         assertCodedBlocksRebuildOffline(List.of(0, 1, 2, 3, 4));
         assertThat(new CodedDirectory(shard.getDirectory(2)).verifyHeaders(configurations, 0, LogPeriod.ALL))
-                .extracting(CodedDirectory.Verdict::start, verdict -> verdict.end().height(), CodedDirectory.Verdict::problem)
-                .containsExactly(tuple(chain.getState(0).getHeader(), shard.getCoded().lastHeight(), null));
+                .extracting(
+                        CodedDirectory.Verdict::start,
+                        verdict -> verdict.end().height(),
+                        CodedDirectory.Verdict::problem)
+                .containsExactly(
+                        tuple(chain.getState(0).getHeader(), shard.getCoded().lastHeight(), null));
         assertThat(new CodedDirectory(shard.getDirectory(0))
-                        .verifyHeaders(configurations, 0, LogPeriod.ALL).getFirst().problem())
+                        .verifyHeaders(configurations, 0, LogPeriod.ALL)
+                        .getFirst()
+                        .problem())
                 .contains("000000001.range is damaged");
         assertThat(SegmentRebuilder.rebuildSegments(
                                 shard.cluster.chain,

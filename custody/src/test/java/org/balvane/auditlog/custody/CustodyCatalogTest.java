@@ -69,7 +69,8 @@ class CustodyCatalogTest {
             // On some file systems, only its entries give a directory the size of a row.
             Files.createDirectories(layout.getCatalog().resolve("entry-" + number));
         }
-        Files.createDirectories(layout.getPendingFile().resolve("an entry whose name is longer than a range file's footer"));
+        Files.createDirectories(
+                layout.getPendingFile().resolve("an entry whose name is longer than a range file's footer"));
 
         RangeStore store = new RangeStore(new Disk(), directory, null, 0, _ -> {});
 

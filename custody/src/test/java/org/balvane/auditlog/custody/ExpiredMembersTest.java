@@ -1,8 +1,8 @@
 package org.balvane.auditlog.custody;
 
-import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,8 +81,14 @@ class ExpiredMembersTest {
                 .contains(new HistoryMaintenance.MissingRange(1, firstHeight - 1, true));
         assertThat(new CodedDirectory(shard.getDirectory(3))
                         .verifyHeaders(shard.chain.getState().getConfigurations(), 0, LogPeriod.ALL))
-                .extracting(CodedDirectory.Verdict::start, verdict -> verdict.end().height(), CodedDirectory.Verdict::problem)
-                .containsExactly(tuple(shard.chain.getBlock(firstHeight - 1).header(), shard.getCoded().lastHeight(), null));
+                .extracting(
+                        CodedDirectory.Verdict::start,
+                        verdict -> verdict.end().height(),
+                        CodedDirectory.Verdict::problem)
+                .containsExactly(tuple(
+                        shard.chain.getBlock(firstHeight - 1).header(),
+                        shard.getCoded().lastHeight(),
+                        null));
     }
 
     @Test

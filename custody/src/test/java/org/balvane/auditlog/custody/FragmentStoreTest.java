@@ -1,34 +1,34 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.storage.LogHistory;
-import org.balvane.auditlog.storage.HistoryUnavailableException;
-import org.balvane.auditlog.storage.DirectoryArchive;
-import org.balvane.auditlog.storage.Archive;
-import org.junit.jupiter.api.Timeout;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.Callable;
-import java.time.Duration;
-import java.nio.file.NoSuchFileException;
-import java.lang.reflect.Proxy;
-import java.io.UncheckedIOException;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.DirectoryArchive;
 import org.balvane.auditlog.storage.Disk;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Four members that move their fragments to directories of their own. */
@@ -161,7 +161,8 @@ class FragmentStoreTest {
         LogHistory history = shard.getNode(0).log.getHistory();
 
         assertThat(RemoteReads.runLocally(() -> history.getSubtreeRoot(0, 0))).isEmpty();
-        assertThat(RemoteReads.runLocally(() -> history.readBlock(history.getHeight()))).isPresent();
+        assertThat(RemoteReads.runLocally(() -> history.readBlock(history.getHeight())))
+                .isPresent();
     }
 
     @Test
@@ -244,9 +245,11 @@ class FragmentStoreTest {
             return (Archive) Proxy.newProxyInstance(
                     getClass().getClassLoader(),
                     new Class<?>[] {Archive.class},
-                    (_, method, arguments) -> methodNames.contains(method.getName()) ? fault.call() : method.invoke(intact, arguments));
+                    (_, method, arguments) ->
+                            methodNames.contains(method.getName()) ? fault.call() : method.invoke(intact, arguments));
         };
-        return new FragmentStore(opener, shard.getStoreDirectory(0).toString(), shard.chain.getOrigin(), 0, Duration.ofSeconds(1));
+        return new FragmentStore(
+                opener, shard.getStoreDirectory(0).toString(), shard.chain.getOrigin(), 0, Duration.ofSeconds(1));
     }
 
     private static void assertUnavailable(ThrowingCallable read) {

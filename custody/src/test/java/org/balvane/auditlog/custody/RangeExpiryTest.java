@@ -11,15 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Configuration;
-import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.ExpiryCertificate;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PendingConfiguration;
-import org.balvane.auditlog.format.Signature;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.CertifiedRanges;
@@ -114,8 +109,8 @@ class RangeExpiryTest {
     @Test
     void aHoldAppliesWhileItsConfigurationIsPending() throws Exception {
         setSettings(Map.of("retention_millis", 1000L));
-        chain.appendRecords(List.of(
-                new PendingConfiguration(shard.signMemberChange(MemberSet.EMPTY, Map.of("retention_millis", 1000L, "hold_case", 0L)))));
+        chain.appendRecords(List.of(new PendingConfiguration(
+                shard.signMemberChange(MemberSet.EMPTY, Map.of("retention_millis", 1000L, "hold_case", 0L)))));
         shard.certifyAll();
         assertThat(getExpired().rangeCount()).isZero();
     }
@@ -123,7 +118,8 @@ class RangeExpiryTest {
     @Test
     void aShorterRetentionDoesNotApplyWhileItsConfigurationIsPending() throws Exception {
         setSettings(Map.of("retention_millis", 1_000_000L));
-        chain.appendRecords(List.of(new PendingConfiguration(shard.signMemberChange(MemberSet.EMPTY, Map.of("retention_millis", 1000L)))));
+        chain.appendRecords(List.of(
+                new PendingConfiguration(shard.signMemberChange(MemberSet.EMPTY, Map.of("retention_millis", 1000L)))));
         shard.certifyAll();
         assertThat(getExpired().rangeCount()).isZero();
     }
@@ -147,7 +143,8 @@ class RangeExpiryTest {
 
         shard.certifyAll();
 
-        assertThat(shard.getCoded().endIndex()).isEqualTo(chain.getState().getHeader().treeSize());
+        assertThat(shard.getCoded().endIndex())
+                .isEqualTo(chain.getState().getHeader().treeSize());
     }
 
     @Test
@@ -250,8 +247,6 @@ class RangeExpiryTest {
         settings.putAll(retention);
         chain.appendRecords(List.<ControlRecord>of(chain.signSettings(settings)));
     }
-
-    
 
     private void assertKeptHistoryReadsBack(int member) throws Exception {
         assertThat(listStoredNumbers(member)).isEqualTo(listKeptNumbers());

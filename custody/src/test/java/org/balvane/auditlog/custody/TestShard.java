@@ -1,10 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.MemberSignatures;
-import org.balvane.auditlog.format.ConfigurationExtension;
-import org.balvane.auditlog.format.Configuration;
-import org.balvane.auditlog.format.Signature;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
@@ -19,11 +14,16 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ConfigurationExtension;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.CustodyCertificate;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.history.Custody;
@@ -176,10 +176,19 @@ final class TestShard implements Closeable {
     /** Returns a successor with one newcomer, without {@code removed}, and with {@code settings}. */
     SignedConfiguration signMemberChange(MemberSet removed, Map<String, Long> settings) {
         Configuration next = chain.signMemberChange(1, removed).configuration();
-        Configuration changed = new Configuration(next.epoch(), next.previousHash(), next.shardCount(), next.members(), next.auditors(), next.revokedClients(),
-                ConfigurationExtension.ofSettings(settings).withRetired(next.extension().retired()));
+        Configuration changed = new Configuration(
+                next.epoch(),
+                next.previousHash(),
+                next.shardCount(),
+                next.members(),
+                next.auditors(),
+                next.revokedClients(),
+                ConfigurationExtension.ofSettings(settings)
+                        .withRetired(next.extension().retired()));
         Map<Integer, Signature> signatures = new HashMap<>();
-        chain.getVoters().forEach(member -> signatures.put(member, cluster.adminKeys.get(member).sign(changed.getSignedMessage())));
+        chain.getVoters()
+                .forEach(member ->
+                        signatures.put(member, cluster.adminKeys.get(member).sign(changed.getSignedMessage())));
         return new SignedConfiguration(changed, MemberSignatures.of(signatures));
     }
 

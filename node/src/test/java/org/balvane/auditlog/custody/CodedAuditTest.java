@@ -1,9 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.PendingConfiguration;
-import org.balvane.auditlog.storage.DataDirectory;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,11 +7,11 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.balvane.auditlog.archive.FragmentTransfer;
 import org.balvane.auditlog.archive.ShardTransfer;
 import org.balvane.auditlog.archive.VerifiedArchive;
@@ -27,8 +23,11 @@ import org.balvane.auditlog.audit.FragmentRebuilder;
 import org.balvane.auditlog.audit.SegmentInventory;
 import org.balvane.auditlog.audit.ShardReport;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.DirectoryArchive;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.junit.jupiter.api.AfterEach;
@@ -66,7 +65,9 @@ class CodedAuditTest {
         AuditReport report = runAudit(shard.cluster.chain, false, getStore(0), getStore(1));
 
         assertThat(report.findings()).isEmpty();
-        assertThat(report.shards()).extracting(ShardReport::size).containsExactly(shard.getCoded().endIndex());
+        assertThat(report.shards())
+                .extracting(ShardReport::size)
+                .containsExactly(shard.getCoded().endIndex());
     }
 
     @Test
@@ -96,7 +97,9 @@ class CodedAuditTest {
         shard.appendBlocks(30);
         shard.certifyAll();
 
-        assertThat(runAudit(shard.cluster.chain, true, shard.getDirectory(0), getStore(0)).findings()).isEmpty();
+        assertThat(runAudit(shard.cluster.chain, true, shard.getDirectory(0), getStore(0))
+                        .findings())
+                .isEmpty();
     }
 
     @Test
@@ -112,7 +115,8 @@ class CodedAuditTest {
         try (VerifiedArchive archive = new VerifiedArchive(getChain(), new DirectoryArchive(rebuilt))) {
             ShardTransfer transfer = new ShardTransfer(archive, 0, _ -> null, new PrintWriter(output));
             transfer.verifyExistingSegments();
-            assertThat(transfer.printVerdict("archived", SegmentRange.EMPTY, null, new PrintWriter(output))).isEmpty();
+            assertThat(transfer.printVerdict("archived", SegmentRange.EMPTY, null, new PrintWriter(output)))
+                    .isEmpty();
         }
         assertThat(output.toString()).contains("expired under the retention policy");
     }

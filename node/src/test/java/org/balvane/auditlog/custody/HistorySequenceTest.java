@@ -1,6 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.format.ProducerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -28,6 +27,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.ledger.TestChain;
@@ -111,7 +111,8 @@ class HistorySequenceTest {
         int[] members = shard.getRunningMembers().toArray();
         int member = members[random.nextInt(members.length)];
         SignedConfiguration pending = chain.getState().getPendingConfiguration();
-        Map<String, Long> settings = new HashMap<>(getChain().getNewest().extension().settings());
+        Map<String, Long> settings =
+                new HashMap<>(getChain().getNewest().extension().settings());
         boolean isHealthy = unmountedMember < 0 && IntStream.of(members).allMatch(this::lacksNothing);
         int choice = random.nextInt(100);
         if (settings.isEmpty() && pending == null && choice < 80) {
@@ -134,7 +135,8 @@ class HistorySequenceTest {
             return activateSettings(changeRetention(settings));
         }
         if (choice >= 38 && choice < 52 && pending == null) {
-            chain.appendRecords(List.of(new PendingConfiguration(shard.signMemberChange(MemberSet.of(member), changeRetention(settings)))));
+            chain.appendRecords(List.of(
+                    new PendingConfiguration(shard.signMemberChange(MemberSet.of(member), changeRetention(settings)))));
             return "a pending replacement of " + member + " with " + settings;
         }
         if (choice >= 38 && choice < 52 && isHealthy) {
@@ -145,12 +147,17 @@ class HistorySequenceTest {
             Files.move(shard.getStoreDirectory(member), directory.resolve("unmounted"));
             return "an outage of the store of " + member;
         }
-        if (choice >= 58 && choice < 64 && hasFullCopyMember && shard.getRunningMembers().contains(FULL_COPY_MEMBER)) {
+        if (choice >= 58
+                && choice < 64
+                && hasFullCopyMember
+                && shard.getRunningMembers().contains(FULL_COPY_MEMBER)) {
             pruneCodedSegments();
             return "pruning";
         }
         for (int count = random.nextInt(20); count >= 0; count--) {
-            chain.appendEntries(new ProducerId(chain.getVoters().toArray()[0], 0, 0), chain.createEntries(1 + random.nextInt(40), 300));
+            chain.appendEntries(
+                    new ProducerId(chain.getVoters().toArray()[0], 0, 0),
+                    chain.createEntries(1 + random.nextInt(40), 300));
         }
         int windowCount = choice < 80 ? 4 : 70;
         shard.appendWindows(windowCount);
@@ -161,7 +168,12 @@ class HistorySequenceTest {
         if (!settings.containsKey(RETENTION) || random.nextInt(4) == 0) {
             settings.put(RETENTION, random.nextInt(4) == 0 ? 200_000L : 1000L);
         } else if (settings.remove(HOLD) == null) {
-            settings.put(HOLD, chain.getBlock(1 + random.nextLong(chain.getHeight())).header().summary().timeMillis());
+            settings.put(
+                    HOLD,
+                    chain.getBlock(1 + random.nextLong(chain.getHeight()))
+                            .header()
+                            .summary()
+                            .timeMillis());
         }
         return settings;
     }
@@ -195,8 +207,11 @@ class HistorySequenceTest {
         for (int member : EXPIRING_MEMBERS.intersect(shard.getRunningMembers())) {
             shard.stopNode(member);
             DataDirectory data = DataDirectory.open(shard.getDirectory(member));
-            long height = Objects.requireNonNull(data.listSealedSegments().getFirst().range()).lastHeight();
-            data.expire(Expiry.sign(chain.certify(height), getChain(), member, shard.cluster.adminKeys.get(member), Instant.EPOCH));
+            long height = Objects.requireNonNull(
+                            data.listSealedSegments().getFirst().range())
+                    .lastHeight();
+            data.expire(Expiry.sign(
+                    chain.certify(height), getChain(), member, shard.cluster.adminKeys.get(member), Instant.EPOCH));
             ownExpiredHeights.put(member, height);
             startNode(member);
         }
@@ -207,7 +222,8 @@ class HistorySequenceTest {
         DataDirectory data = DataDirectory.open(shard.getDirectory(FULL_COPY_MEMBER));
         for (SegmentFile file : data.listSealedSegments()) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            if (ownExpiredHeights.isEmpty() && range.lastHeight() <= shard.getCoded().lastHeight()) {
+            if (ownExpiredHeights.isEmpty()
+                    && range.lastHeight() <= shard.getCoded().lastHeight()) {
                 data.prune(range, "archive");
             }
         }
@@ -233,7 +249,9 @@ class HistorySequenceTest {
         SignedConfiguration pending = chain.getState().getPendingConfiguration();
         expirableMillis = Math.max(
                 expirableMillis,
-                Math.min(computeCutoff(getChain().getNewest()), pending == null ? Long.MAX_VALUE : computeCutoff(pending.configuration())));
+                Math.min(
+                        computeCutoff(getChain().getNewest()),
+                        pending == null ? Long.MAX_VALUE : computeCutoff(pending.configuration())));
         for (boolean hasChanged = true; hasChanged; ) {
             hasChanged = shard.runRound();
             for (int member : shard.getRunningMembers()) {
@@ -247,7 +265,8 @@ class HistorySequenceTest {
     private long computeCutoff(Configuration configuration) {
         Map<String, Long> settings = configuration.extension().settings();
         long timeMillis = chain.getState().getHeader().summary().timeMillis();
-        return Math.min(timeMillis - settings.getOrDefault(RETENTION, timeMillis), settings.getOrDefault(HOLD, timeMillis));
+        return Math.min(
+                timeMillis - settings.getOrDefault(RETENTION, timeMillis), settings.getOrDefault(HOLD, timeMillis));
     }
 
     private boolean lacksNothing(int member) {
@@ -268,11 +287,13 @@ class HistorySequenceTest {
             stored.files().stream()
                     .map(file -> file.getCustody().range())
                     .forEach(range -> known.set((int) range.firstHeight(), (int) range.lastHeight() + 1));
-            for (HistoryMaintenance.MissingRange range : node.log.getMaintenance().listMissingRanges()) {
+            for (HistoryMaintenance.MissingRange range :
+                    node.log.getMaintenance().listMissingRanges()) {
                 known.set((int) range.firstHeight(), (int) range.lastHeight() + 1);
             }
             long expiredHeight = Math.max(
-                    ownExpiredHeights.getOrDefault(member, 0L), chain.getState().getRanges().expired().lastHeight());
+                    ownExpiredHeights.getOrDefault(member, 0L),
+                    chain.getState().getRanges().expired().lastHeight());
             assertThat(known.nextClearBit((int) expiredHeight + 1))
                     .as("the first height that member %d lacks and its status omits, in %s", member, description)
                     .isGreaterThan((int) chain.getHeight());
@@ -283,7 +304,9 @@ class HistorySequenceTest {
         for (Block block : chain.getBlocks()) {
             if (block.header().summary().timeMillis() >= expirableMillis) {
                 assertThat(canRead(block))
-                        .as("whether a node serves height %d, in %s", block.header().height(), description)
+                        .as(
+                                "whether a node serves height %d, in %s",
+                                block.header().height(), description)
                         .isTrue();
             }
         }
@@ -292,7 +315,12 @@ class HistorySequenceTest {
     private boolean canRead(Block block) {
         for (int member : shard.getRunningMembers()) {
             try {
-                assertThat(shard.getNode(member).log.getHistory().readBlock(block.header().height()).encode()).isEqualTo(block.encode());
+                assertThat(shard.getNode(member)
+                                .log
+                                .getHistory()
+                                .readBlock(block.header().height())
+                                .encode())
+                        .isEqualTo(block.encode());
                 return true;
             } catch (HistoryUnavailableException _) {
                 // A reader asks the next node.
@@ -310,11 +338,16 @@ class HistorySequenceTest {
                 stores.add(shard.getStoreLayout(member).directory());
             }
         }
-        AuditReport whole = runAudit(Stream.concat(dataDirectories.stream(), stores.stream()).toList());
-        assertThat(whole.findings()).as("the audit of all nodes, in %s", description).isEmpty();
-        assertThat(whole.shards().getFirst().size()).isEqualTo(chain.getState().getHeader().treeSize());
+        AuditReport whole = runAudit(
+                Stream.concat(dataDirectories.stream(), stores.stream()).toList());
+        assertThat(whole.findings())
+                .as("the audit of all nodes, in %s", description)
+                .isEmpty();
+        assertThat(whole.shards().getFirst().size())
+                .isEqualTo(chain.getState().getHeader().treeSize());
 
-        // Without the data directories, the audit ends with the ranges. Only one with entries, before the last, is removed.
+        // Without the data directories, the audit ends with the ranges. Only one with entries, before the last, is
+        // removed.
         List<Long> numbers = shard.listKeptStatements().stream()
                 .filter(custody -> custody.range().getEntryCount() > 0
                         && custody.range().timeMillis() >= expirableMillis

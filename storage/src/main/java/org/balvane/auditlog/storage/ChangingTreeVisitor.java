@@ -1,7 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileVisitOption;
@@ -10,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Visits a tree of segments while other processes rename and delete its files. */
 public abstract class ChangingTreeVisitor extends SimpleFileVisitor<Path> {
@@ -42,7 +42,8 @@ public abstract class ChangingTreeVisitor extends SimpleFileVisitor<Path> {
     public final FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
         // Only root can read the lost+found directory of a volume.
         if (failure instanceof NoSuchFileException
-                || (failure instanceof AccessDeniedException && (file.endsWith("lost+found") || (!file.equals(root) && isReservedDirectory(file))))) {
+                || (failure instanceof AccessDeniedException
+                        && (file.endsWith("lost+found") || (!file.equals(root) && isReservedDirectory(file))))) {
             return FileVisitResult.CONTINUE;
         }
         throw failure;

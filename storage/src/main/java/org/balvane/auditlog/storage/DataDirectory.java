@@ -1,10 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import java.util.function.Consumer;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.ControlRecord;
-import org.balvane.auditlog.format.PendingConfiguration;
-import org.balvane.auditlog.format.SignedConfiguration;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -23,11 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.archive;
 
-import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Instant;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.archive.ArchiveListing;

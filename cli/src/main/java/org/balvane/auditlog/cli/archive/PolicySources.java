@@ -2,12 +2,10 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.cli.source.ArchivedShard;
@@ -21,9 +19,6 @@ import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.NodeSettings;
-import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.SegmentFile;
-import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 

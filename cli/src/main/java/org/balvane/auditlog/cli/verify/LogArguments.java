@@ -1,8 +1,5 @@
 package org.balvane.auditlog.cli.verify;
 
-import org.balvane.auditlog.audit.FragmentRebuilder;
-import org.balvane.auditlog.storage.SegmentFile;
-import java.util.HashMap;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -23,18 +20,17 @@ import org.balvane.auditlog.audit.AuditPeriod;
 import org.balvane.auditlog.audit.AuditReport;
 import org.balvane.auditlog.audit.ConfigurationChanges;
 import org.balvane.auditlog.audit.Finding;
+import org.balvane.auditlog.audit.FragmentRebuilder;
 import org.balvane.auditlog.audit.SegmentInventory;
 import org.balvane.auditlog.audit.ShardReport;
 import org.balvane.auditlog.custody.CodedDirectory;
 import org.balvane.auditlog.custody.LogPeriod;
-import org.balvane.auditlog.custody.SegmentRebuilder;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
-import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.TemporaryDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -132,7 +128,8 @@ final class LogArguments {
         }
         try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
             Path output = rebuildDirectory == null ? temporary.path() : Files.createDirectories(rebuildDirectory);
-            FragmentRebuilder rebuilder = new FragmentRebuilder(chain, Objects.requireNonNullElse(period, LogPeriod.ALL), output);
+            FragmentRebuilder rebuilder =
+                    new FragmentRebuilder(chain, Objects.requireNonNullElse(period, LogPeriod.ALL), output);
             AuditReport report = runAudit(chain, inventory, options, rebuilder);
             rebuildProblems = rebuilder.getProblems();
             return report;
@@ -164,11 +161,14 @@ final class LogArguments {
         output.flush();
         if (!report.findings().isEmpty()) {
             Finding first = report.findings().getFirst();
-            String problem = first.shard() != null && rebuildProblems.containsKey(first.shard()) ? "; " + rebuildProblems.get(first.shard()) : "";
+            String problem = first.shard() != null && rebuildProblems.containsKey(first.shard())
+                    ? "; " + rebuildProblems.get(first.shard())
+                    : "";
             throw new VerificationException(first
                     + switch (first.kind()) {
                         case PRUNED -> "; add the archive's path, or --allow-pruned";
-                        case CODED -> problem + "; add other members' data directories and fragment stores, or --allow-pruned";
+                        case CODED ->
+                            problem + "; add other members' data directories and fragment stores, or --allow-pruned";
                         case MISSING_SEGMENT, MISSING_SHARD -> problem;
                         default -> "";
                     });

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.cli.verify;
 
-import java.util.stream.Stream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.balvane.auditlog.audit.AuditPeriod;
 import org.balvane.auditlog.audit.AuditReport;
 import org.balvane.auditlog.audit.ConfigurationChanges;
@@ -109,7 +109,8 @@ final class ReportText {
     private static String describeScope(AuditReport report) {
         String omitted = Stream.concat(
                         report.shards().stream()
-                                .filter(shard -> !shard.complete() && (report.period() == null || shard.firstIndex() > 0))
+                                .filter(shard ->
+                                        !shard.complete() && (report.period() == null || shard.firstIndex() > 0))
                                 .map(shard -> "shard " + shard.shard() + " before index " + shard.firstIndex()),
                         report.shards().stream()
                                 .filter(shard -> shard.codedTailSize() > 0)

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.custody.RemoteReads;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,8 +13,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.balvane.auditlog.custody.RemoteReads;
 import org.balvane.auditlog.custody.index.LookupIndex;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
@@ -64,6 +64,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final WorkQueue proofs;
     /** The proofs that wait for peers or a fragment store, and so must not delay the others. */
     private final WorkQueue codedProofs;
+
     private final LookupIndex lookupIndex;
     private final RecordAdmission records;
     private final WarmupMeter warmup = new WarmupMeter();
@@ -347,7 +348,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
             proofs.submit(
                     session,
                     () -> RemoteReads.runLocally(task),
-                    proof -> proof.ifPresentOrElse(respond, () -> codedProofs.submit(session, task, respond, respond::accept)),
+                    proof -> proof.ifPresentOrElse(
+                            respond, () -> codedProofs.submit(session, task, respond, respond::accept)),
                     respond::accept);
         });
     }

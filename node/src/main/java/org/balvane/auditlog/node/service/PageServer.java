@@ -179,7 +179,8 @@ final class PageServer {
         Request.Read read = request.read();
         // The proof of consistency starts at the reader's tree.
         long knownTreeSize = read.freshness().knownTreeSize();
-        boolean isCoded = read.firstIndex() < codedSize.getAsLong() || (knownTreeSize > 0 && knownTreeSize < codedSize.getAsLong());
+        boolean isCoded = read.firstIndex() < codedSize.getAsLong()
+                || (knownTreeSize > 0 && knownTreeSize < codedSize.getAsLong());
         BlockBuffer currentBuffer = isCoded ? new BlockBuffer() : buffer;
         (isCoded ? codedBuilds : builds)
                 .submit(
@@ -190,7 +191,10 @@ final class PageServer {
                                         PageBuilder.buildPage(
                                                 history,
                                                 currentBuffer,
-                                                request.checkpoint(), knownTreeSize, read.firstIndex(), maxBytes),
+                                                request.checkpoint(),
+                                                knownTreeSize,
+                                                read.firstIndex(),
+                                                maxBytes),
                                         request.member())),
                         frame -> sendPage(session, reader, frame),
                         refusal -> sendPage(session, reader, session.encode(request.requestId(), refusal)));

@@ -23,17 +23,18 @@ public final class TestBackfill implements HistoryNetwork {
     private TestBackfill(Map<Integer, LogStore> peers) {
         peers.forEach((member, store) -> servers.put(
                 member,
-                new HistoryServer(store.getHistory(), () -> new Response.HistoryStatus(List.of(), 0), new HistoryNetwork() {
-                    @Override
-                    public CompletableFuture<MemberSet> getConnectedPeers() {
-                        return CompletableFuture.completedFuture(MemberSet.EMPTY);
-                    }
+                new HistoryServer(
+                        store.getHistory(), () -> new Response.HistoryStatus(List.of(), 0), new HistoryNetwork() {
+                            @Override
+                            public CompletableFuture<MemberSet> getConnectedPeers() {
+                                return CompletableFuture.completedFuture(MemberSet.EMPTY);
+                            }
 
-                    @Override
-                    public void send(int recipient, Bytes message) {
-                        client.onResponse(member, message);
-                    }
-                })));
+                            @Override
+                            public void send(int recipient, Bytes message) {
+                                client.onResponse(member, message);
+                            }
+                        })));
     }
 
     /** Fetches at most one segment, and returns whether it has. */
@@ -41,7 +42,8 @@ public final class TestBackfill implements HistoryNetwork {
             throws IOException, InterruptedException {
         TestBackfill backfill = new TestBackfill(peers);
         try {
-            SegmentFetcher fetcher = new SegmentFetcher(store, 0, () -> chain, backfill.client, new PeerScheduler(() -> 0));
+            SegmentFetcher fetcher =
+                    new SegmentFetcher(store, 0, () -> chain, backfill.client, new PeerScheduler(() -> 0));
             for (HistoryMaintenance.Gap gap : store.getMaintenance().findGaps().reversed()) {
                 if (fetcher.shrinkGap(gap)) {
                     return true;
@@ -63,6 +65,7 @@ public final class TestBackfill implements HistoryNetwork {
 
     @Override
     public void send(int member, Bytes message) {
-        Objects.requireNonNull(servers.get(member)).onRequest(0, (HistoryMessage.Request) HistoryMessage.CODEC.decode(message));
+        Objects.requireNonNull(servers.get(member))
+                .onRequest(0, (HistoryMessage.Request) HistoryMessage.CODEC.decode(message));
     }
 }

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.archive;
 
-import org.balvane.auditlog.cli.PolicyOptions;
-import picocli.CommandLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -10,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.balvane.auditlog.cli.PolicyOptions;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.json.AtomicFiles;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 /** The log has entries at the log times 0 to 6 s, and ends at 6 s. */
 final class RetentionPolicyIT extends OfflineTestBase {
@@ -115,9 +115,13 @@ final class RetentionPolicyIT extends OfflineTestBase {
                 .contains("unconfirmed expiry", "--accept-expiry 1970-01-01T00:00:00Z");
         assertThat(runGoVerifier("log", archive)).contains("no quorum has confirmed");
 
-        PolicyOptions options = CommandLine.populateCommand(new PolicyOptions(), "--accept-expiry=1970-01-01T00:00:00Z");
+        PolicyOptions options =
+                CommandLine.populateCommand(new PolicyOptions(), "--accept-expiry=1970-01-01T00:00:00Z");
         ConfigurationChain current = chain.getState().getConfigurations();
-        GenesisFile.write(genesis, current.extend(chain.signSettings(options.applyTo(current.getNewest().extension()).settings())));
+        GenesisFile.write(
+                genesis,
+                current.extend(chain.signSettings(
+                        options.applyTo(current.getNewest().extension()).settings())));
         runOffline("verify log", archive).expectExitCode(0);
         assertThat(runGoVerifier("log", archive)).contains("member-0 expired");
     }
@@ -129,7 +133,8 @@ final class RetentionPolicyIT extends OfflineTestBase {
         TestChain other = appendBlocks(new TestChain(cluster, 1), 12);
         runOnArchive("archive", writeLog("other", other)).expectExitCode(0);
 
-        runOffline("audit --since=1970-01-01T00:00:00Z --until=1970-01-01T00:00:01.500Z", archive).expectExitCode(0);
+        runOffline("audit --since=1970-01-01T00:00:00Z --until=1970-01-01T00:00:01.500Z", archive)
+                .expectExitCode(0);
     }
 
     @Test
@@ -141,17 +146,18 @@ final class RetentionPolicyIT extends OfflineTestBase {
 
         runOnArchive("prune", "--before-index", indexes.get(2), data).expectExitCode(1);
         assertThat(SegmentFiles.list(data).getFirst().firstHeight()).isOne();
-        assertThat(runOnArchive("archive", data).expectExitCode(0).errors()).contains("the retention policy keeps them now");
+        assertThat(runOnArchive("archive", data).expectExitCode(0).errors())
+                .contains("the retention policy keeps them now");
         assertThat(SegmentFiles.list(archive).getFirst().firstHeight()).isOne();
     }
-
-    
 
     @Test
     void neitherVerifierCountsTheSnapshotOfAFileServer() throws Exception {
         archiveSixWindows();
         Path lost = findSegment(archive, 1);
-        Files.move(lost, Files.createDirectories(archive.resolve(".snapshot/hourly.0")).resolve(lost.getFileName()));
+        Files.move(
+                lost,
+                Files.createDirectories(archive.resolve(".snapshot/hourly.0")).resolve(lost.getFileName()));
 
         assertThat(runOffline("verify log", archive).expectExitCode(1).errors()).contains("missing segment");
         assertThat(runGoVerifier("log", archive)).contains("no segment holds");
