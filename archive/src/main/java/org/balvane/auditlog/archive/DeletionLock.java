@@ -35,6 +35,8 @@ public final class DeletionLock implements Closeable {
     }
 
     /**
+     * Locks the segments up to {@code lastHeight}.
+     *
      * @param heightsByMember for the members that the caller has listed, the height up to which it may delete their copies. The lock does
      *     not block their later segments, so a killed process blocks only a member that registers afterwards
      */
