@@ -1,40 +1,66 @@
 """Compares the records that a caller sent with the entries that the gateway proved."""
 
 import json
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 
 from .encoding import require
 
+_DECODER = json.JSONDecoder()
+_SEPARATORS = re.compile(r"[ \t\r\n,:]*")
 
-def _list_resources(value: object) -> Iterator[object]:
-    if isinstance(value, dict) and value.get("resourceType") == "Bundle" and isinstance(value.get("entry"), list):
-        for entry in value["entry"]:
-            yield from _list_resources(entry.get("resource", entry) if isinstance(entry, dict) else entry)
+
+def _split_container(text: str) -> Iterator[str]:
+    """Returns the text of each element of the well-formed array `text`, or of each name and value of the object."""
+    offset = 1
+    while (separators := _SEPARATORS.match(text, offset)) and separators.end() < len(text) - 1:
+        offset = _DECODER.raw_decode(text, separators.end())[1]
+        yield text[separators.end() : offset]
+
+
+def _split_object(text: str) -> dict[str, str]:
+    """Returns the text of each value by that of its name. Readers disagree on a repeated name, so that gives no values."""
+    parts = list(_split_container(text)) if text.startswith("{") else []
+    names = parts[::2]
+    return dict(zip(names, parts[1::2], strict=True)) if len(set(map(json.loads, names))) == len(names) else {}
+
+
+def _list_resources(text: str) -> Iterator[str]:
+    fields = _split_object(text)
+    if fields.get('"resourceType"') == '"Bundle"' and fields.get('"entry"', "").startswith("["):
+        for entry in _split_container(fields['"entry"']):
+            resource = _split_object(entry).get('"resource"')
+            # An entry without a resource must not pass for the resource that has the same text.
+            yield from [f"[{entry}]"] if resource is None else _list_resources(resource)
     else:
-        yield value
+        yield text
 
 
 def _parse_resources(data: bytes) -> set[str]:
-    """Returns the resources of a FHIR Bundle, or else the JSON value itself, in one spelling. Other data has none."""
+    """Returns the resources of a FHIR Bundle, or else the JSON value itself. Other data has none.
+
+    They are the exact text, which the gateway keeps: texts that one parser finds equal may differ for the log's readers.
+    """
+    text = data.decode(errors="surrogateescape").removeprefix("\ufeff").strip(" \t\r\n")
     try:
-        # FHIR distinguishes 1.0 from 1.00, and a float would lose digits.
-        value = json.loads(data, parse_float=lambda text: {"\0decimal": text})
-        return {json.dumps(resource) for resource in _list_resources(value)}
+        json.loads(text)
+        return set(_list_resources(text))
     except (ValueError, RecursionError):
         return set()
 
 
 def _parse_stored_resources(entry: bytes) -> set[str]:
-    """Like `_parse_resources`. A resource that no event refers to is stored inside its Bundle entry, which an event never is."""
+    """Like `_parse_resources`. What no event refers to is stored as its Bundle entry, which an event never is."""
     resources = _parse_resources(entry)
-    match [json.loads(resource) for resource in resources]:
-        case [{"resource": {"resourceType": str(resource_type)} as resource} as wrapper] if (
-            "resourceType" not in wrapper and resource_type not in ("AuditEvent", "Bundle")
-        ):
-            return {json.dumps(resource)}
-    return resources
+    fields = _split_object(min(resources)) if len(resources) == 1 else {}
+    if not fields or '"resourceType"' in fields:
+        return resources
+    resource = fields.get('"resource"')
+    if resource is None:
+        return {f"[{min(resources)}]"}
+    return resources if _split_object(resource).get('"resourceType"') in ('"AuditEvent"', '"Bundle"') else {resource}
 
 
 def check_coverage(records: Sequence[bytes], entries: Sequence[bytes]) -> None:

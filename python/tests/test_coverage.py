@@ -27,5 +27,22 @@ class OrderTest(unittest.TestCase):
         self.assertRaisesRegex(VerificationError, "entry 0", check_order, [b"a"], [b"other", b"a"])
         self.assertRaises(VerificationError, check_order, [create_bundle("1")], [create_bundle("1", "2")])
 
+    def test_rejects_an_event_that_only_parses_like_the_record(self) -> None:
+        event = '{"resourceType":"AuditEvent","recorded":"2027","n":1.0}'
+        bundle = '{"resourceType":"Bundle","entry":[{"resource":' + event + "}]}"
+        for check in (check_coverage, check_order):
+            check([event.encode()], [bundle.encode()])
+            for entry in (
+                event.replace('"recorded"', '"recorded":"2019","recorded"').encode(),
+                event.replace("AuditEvent", "\\u0041uditEvent").encode(),
+                event.replace("1.0", '{"\\u0000decimal":"1.0"}').encode(),
+                event.encode("utf-16"),
+                bundle.replace('"entry"', '"entry":[{"resource":{"resourceType":"AuditEvent"}}],"entry"').encode(),
+                bundle.replace('"resource"', '"r\\u0065source":{},"resource"').encode(),
+                ('{"resourceType":"Bundle","entry":[' + event + "]}").encode(),
+            ):
+                with self.subTest(check=check.__name__, entry=entry):
+                    self.assertRaises(VerificationError, check, [event.encode()], [entry])
+
     def test_rejects_another_order(self) -> None:
         self.assertRaises(VerificationError, check_order, [b"a", b"b", b"a"], [b"a", b"a", b"b"])
