@@ -88,6 +88,11 @@ public record EventCriterion(Parameter parameter, List<String> values) {
         }
     }
 
+    /** Returns whether {@code event} certainly meets this criterion. */
+    public boolean matchesEvent(EventTree event) {
+        return compareEvent(event) == Comparison.MATCH;
+    }
+
     Comparison compareEvent(EventTree event) {
         List<Token> tokens = event.listTokens(event.resource(), parameter.paths);
         if (tokens.stream().anyMatch(token -> matchesAnyValue(token, true))) {

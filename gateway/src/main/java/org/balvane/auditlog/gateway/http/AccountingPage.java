@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
@@ -47,6 +48,10 @@ import tools.jackson.dataformat.csv.CsvWriteFeature;
 public final class AccountingPage {
     static final List<String> FIELDS =
             List.of("patient", "agent", "first_day", "last_day", "zone", "exclude_source", "saved_since");
+
+    static final String SHARED_PARAMETER = "other_patients";
+
+    private static final int MAX_UNBROKEN_LENGTH = 100;
 
     /** A person's name, or a reference in the wrong case. A distinguished name or an HL7 id may have spaces too. */
     private static final Pattern MISTAKEN_AGENT =
@@ -80,33 +85,56 @@ public final class AccountingPage {
         try {
             ZoneId zone = parseZone(call);
             SearchResult result = searches.runSearch(call, parseQuery(call, zone));
-            Iterable<Map<String, Object>> rows = () -> result.events().stream()
-                    .map(event -> Map.<String, Object>of("cells", formatCells(result, event, zone)))
-                    .iterator();
-            values.put(
-                    "result",
-                    Map.of(
-                            "id", result.id(),
-                            "caller", result.caller(),
-                            "time", result.time().truncatedTo(ChronoUnit.SECONDS),
-                            "count", result.events().size(),
-                            "hasEvents", !result.events().isEmpty(),
-                            "isComplete", result.isComplete(),
-                            "verdict", formatVerdict(result),
-                            "encodedZone", URLEncoder.encode(zone.getId(), StandardCharsets.UTF_8),
-                            "columns", AccountingRow.COLUMNS,
-                            "rows", rows));
+            values.put("result", createResultValues(result, zone));
             return createPage(HttpResponseStatus.OK, values);
         } catch (HttpError | FormatException e) {
-            values.put("error", String.valueOf(e.getMessage()));
-            return createPage(ConnectionHandler.convertFailure(e).toReply(false).status(), values);
+            HttpError error = ConnectionHandler.convertFailure(e);
+            values.put("error", ErrorPage.describeError(error));
+            return createPage(error.toReply(false).status(), values);
         }
+    }
+
+    private static Map<String, Object> createResultValues(SearchResult result, ZoneId zone) {
+        AccountingSummary summary = AccountingSummary.compute(result);
+        Iterable<Map<String, Object>> rows = () -> result.events().stream()
+                .map(event -> Map.<String, Object>of("cells", splitCells(formatCells(result, event, zone))))
+                .iterator();
+        Map<String, Object> values = new HashMap<>();
+        values.put("id", result.id());
+        values.put("caller", result.caller());
+        values.put("time", result.time().truncatedTo(ChronoUnit.SECONDS));
+        values.put("count", result.events().size());
+        values.put("hasEvents", !result.events().isEmpty());
+        values.put("isComplete", result.isComplete());
+        values.put("warning", formatWarning(summary));
+        values.put("verdict", formatVerdict(result));
+        values.put("sharedCount", summary.sharedCount());
+        values.put("hasSharedEvents", summary.sharedCount() > 0);
+        values.put("hasOwnEvents", summary.sharedCount() < result.events().size());
+        values.put("encodedZone", URLEncoder.encode(zone.getId(), StandardCharsets.UTF_8));
+        values.put("columns", AccountingRow.COLUMNS);
+        values.put("rows", rows);
+        return values;
+    }
+
+    /** A browser breaks a line after a hyphen, so the page marks each word that fits on a printed line as unbreakable. */
+    private static List<Map<String, Object>> splitCells(List<String> cells) {
+        return IntStream.range(0, cells.size())
+                .mapToObj(index -> Map.<String, Object>of(
+                        "column",
+                        AccountingRow.COLUMNS.get(index),
+                        "words",
+                        Stream.of(cells.get(index).split(" ", -1))
+                                .map(word -> Map.of("word", word, "isLong", word.length() > MAX_UNBROKEN_LENGTH))
+                                .toList()))
+                .toList();
     }
 
     /** The last row is the verdict, since a report that is passed on must carry its own scope. */
     Reply downloadCsv(Call call) throws InterruptedException {
         ZoneId zone = parseZone(call);
         SearchResult result = searches.readResult(call, call.path().group("id"), "accounting_csv");
+        String warning = formatWarning(AccountingSummary.compute(result));
         return Reply.createStreamed("text/csv; charset=utf-8", output -> {
                     // Without a byte order mark, a spreadsheet assumes its locale's encoding.
                     output.write("\uFEFF".getBytes(StandardCharsets.UTF_8));
@@ -117,10 +145,10 @@ public final class AccountingPage {
                     writeRow(
                             List.of(
                                     "Verdict",
-                                    result.isComplete() ? "complete" : "incomplete",
+                                    !result.isComplete() ? "incomplete" : warning.isEmpty() ? "complete" : "warning",
                                     "",
                                     String.join(", ", listPatients(result)),
-                                    formatVerdict(result),
+                                    (warning + " " + formatVerdict(result)).strip(),
                                     "",
                                     "",
                                     ""),
@@ -129,14 +157,23 @@ public final class AccountingPage {
                 .withHeader(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=accounting.csv");
     }
 
-    /** Each line has the fields of both a receipt and a disclosure. A failed read aborts the response. */
+    /**
+     * Each line has the fields of both a receipt and a disclosure. That opens a whole entry, so a patient's proof leaves out the shared
+     * entries unless the officer asks for them. A failed read aborts the response.
+     */
     Reply downloadProof(Call call) throws InterruptedException {
+        boolean includesShared = call.getBooleanParameter(SHARED_PARAMETER, false);
         SearchResult result = searches.readResult(call, call.path().group("id"), "accounting_proof");
+        List<PatientId> subjects = listSubjects(result);
+        List<Event> events = result.events().stream()
+                .filter(event ->
+                        includesShared || subjects.isEmpty() || !new EventPatients(event, subjects).isSharedEntry())
+                .toList();
         Map<Integer, CertifiedCheckpoint> heads = new HashMap<>();
         Opener opener;
         try {
             opener = client.getConfig().getSealingDirectory().createOpener();
-            for (int shard : result.events().stream()
+            for (int shard : events.stream()
                     .map(event -> event.entry().shard())
                     .distinct()
                     .toList()) {
@@ -146,7 +183,7 @@ public final class AccountingPage {
             throw ReadEndpoints.createReadError(e);
         }
         return Reply.createStreamed(Reply.NDJSON, output -> {
-                    for (Event event : result.events()) {
+                    for (Event event : events) {
                         writeProof(
                                 event,
                                 Objects.requireNonNull(heads.get(event.entry().shard())),
@@ -154,7 +191,7 @@ public final class AccountingPage {
                                 output);
                     }
                 })
-                .withHeader(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=proof.jsonl");
+                .withHeader(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=" + (includesShared ? "proof-with-other-patients.jsonl" : "proof.jsonl"));
     }
 
     private void writeProof(Event event, CertifiedCheckpoint head, Opener opener, OutputStream output)
@@ -226,9 +263,14 @@ public final class AccountingPage {
             throw new FormatException(
                     "a bare value may be a patient's id or record number; write Patient/ID or SYSTEM|NUMBER, or |NUMBER if the system is unknown");
         }
-        Period period = new Period(parseDay(call, "first_day", zone, 0), parseDay(call, "last_day", zone, 1));
+        Instant start = parseDay(call, "first_day", zone, 0);
+        Instant end = parseDay(call, "last_day", zone, 1);
+        if (start != null && end != null && !start.isBefore(end)) {
+            throw new FormatException("the last day, " + getField(call, "last_day") + ", is before the first day, "
+                    + getField(call, "first_day"));
+        }
         return FhirSearchRequest.parseQuery(parameters)
-                .withEventPeriod(period)
+                .withEventPeriod(new Period(start, end))
                 .withSavePeriod(new Period(parseDay(call, "saved_since", zone, 0), null));
     }
 
@@ -242,7 +284,7 @@ public final class AccountingPage {
                             .atStartOfDay(zone)
                             .toInstant();
         } catch (DateTimeException e) {
-            throw new FormatException(name + " is '" + text + "'; expected a date such as 2027-01-08", e);
+            throw new FormatException("'" + text + "' is not a day; expected a date such as 2027-01-08", e);
         }
     }
 
@@ -264,8 +306,15 @@ public final class AccountingPage {
     }
 
     private static List<String> formatCells(SearchResult result, Event event, ZoneId zone) {
-        return AccountingRow.formatCells(
-                event, listPatients(result).stream().map(PatientId::parse).toList(), zone);
+        return AccountingRow.formatCells(event, listSubjects(result), zone);
+    }
+
+    private static List<PatientId> listSubjects(SearchResult result) {
+        return listPatients(result).stream().map(PatientId::parse).toList();
+    }
+
+    private static String formatWarning(AccountingSummary summary) {
+        return PrintableText.formatText(Bytes.fromUtf8(summary.formatWarning()));
     }
 
     private static String formatVerdict(SearchResult result) {

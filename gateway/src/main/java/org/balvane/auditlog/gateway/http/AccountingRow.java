@@ -2,16 +2,12 @@ package org.balvane.auditlog.gateway.http;
 
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.EventTree;
-import org.balvane.auditlog.client.event.Extraction;
 import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.client.event.TimeSpan;
 import org.balvane.auditlog.client.input.PrintableText;
@@ -24,7 +20,7 @@ final class AccountingRow {
     static final List<String> COLUMNS =
             List.of("When", "Who", "Action", "Patient", "What", "Outcome", "From", "Log entry");
 
-    private static final int MAX_LISTED_COUNT = 5;
+    private static final String WITHHELD_AGENT = "(withheld: another patient)";
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss xxx", Locale.ROOT);
     private static final Map<String, String> ACTIONS =
@@ -32,42 +28,23 @@ final class AccountingRow {
     private static final Map<String, String> OUTCOMES =
             Map.of("0", "Success", "4", "Minor failure", "8", "Serious failure", "12", "Major failure");
 
-    /** Equal keys are one person unless both state a server and those differ. */
-    private record PatientSet(Map<String, List<PatientId>> idsByKey) {
-        PatientSet(List<PatientId> ids) {
-            this(ids.stream().collect(Collectors.groupingBy(PatientId::key)));
-        }
-
-        boolean contains(PatientId id) {
-            return idsByKey.getOrDefault(id.key(), List.of()).stream()
-                    .anyMatch(other -> other.server() == null || id.server() == null || other.equals(id));
-        }
-    }
-
     private AccountingRow() {}
 
     /** An accounting for {@code subjects}, the ids of one patient, may be handed to that patient, so it shows nothing of the other patients of an event. */
     static List<String> formatCells(Event event, List<PatientId> subjects, ZoneId zone) {
-        Extraction extraction = EventExtractor.extractEvents(event.data());
-        EventTree tree = Objects.requireNonNull(EventTree.parseOnlyEvent(extraction));
+        EventPatients patients = new EventPatients(event, subjects);
+        EventTree tree = patients.getTree();
         JsonNode resource = tree.resource();
-        List<PatientId> patients = extraction.events().getFirst().patients();
-        PatientSet allIds = new PatientSet(patients);
-        PatientSet shownIds = subjects.isEmpty() ? allIds : addAliases(tree, subjects);
-        List<PatientId> shown = patients.stream().filter(shownIds::contains).toList();
-        int hiddenCount = patients.size() - shown.size();
-        List<JsonNode> agents = EventTree.selectElements(resource, "agent").stream()
-                .filter(agent ->
-                        hiddenCount == 0 || !namesPatient(tree, agent, allIds) || namesPatient(tree, agent, shownIds))
+        boolean hasOtherPatient = patients.hasOtherPatient();
+        List<JsonNode> allAgents = EventTree.selectElements(resource, "agent");
+        List<JsonNode> agents = allAgents.stream()
+                .filter(agent -> !patients.describesOtherPatient("agent", agent))
                 .toList();
         return Stream.of(
                         formatTime(resource, zone),
-                        // Who accessed is the purpose of an accounting, so this list is never shortened.
-                        agents.stream()
-                                .map(agent -> describeParticipant(tree, agent))
-                                .filter(text -> !text.isEmpty())
-                                .distinct()
-                                .collect(Collectors.joining("; ")),
+                        joinTexts(Stream.concat(
+                                agents.stream().map(agent -> describeParticipant(tree, agent)),
+                                Stream.of(agents.size() < allAgents.size() ? WITHHELD_AGENT : ""))),
                         joinTexts(Stream.concat(
                                 selectTexts(resource, "action").map(code -> ACTIONS.getOrDefault(code, code)),
                                 Stream.of("type", "subtype", "category.coding", "code.coding", "purposeOfEvent.coding")
@@ -76,23 +53,17 @@ final class AccountingRow {
                                                 .findFirst()
                                                 .orElse("")))),
                         joinTexts(Stream.concat(
-                                shown.stream().map(PatientId::toString),
-                                Stream.of(hiddenCount == 0 ? "" : "and " + hiddenCount + " other patient ids"))),
-                        hiddenCount > 0
+                                patients.listSubjectIds().stream().map(PatientId::toString),
+                                Stream.of(hasOtherPatient ? describeOtherPatients(patients.countOtherIds()) : ""))),
+                        hasOtherPatient
                                 ? "(not shown: it may concern others)"
                                 : joinTexts(EventTree.selectElements(resource, "entity").stream()
-                                        .filter(entity -> !namesPatient(tree, entity, allIds))
+                                        .filter(entity -> !patients.namesAnyPatient(entity))
                                         .map(entity -> describeParticipant(tree, entity))),
                         joinTexts(selectTexts(resource, "outcome", "outcome.code.code")
                                 .map(code -> OUTCOMES.getOrDefault(code, code))),
                         joinTexts(Stream.concat(
-                                selectTexts(
-                                        resource,
-                                        "source.site",
-                                        "source.observer.display",
-                                        "source.observer.reference",
-                                        "source.observer.identifier.value",
-                                        "source.identifier.value"),
+                                selectSources(resource, patients),
                                 agents.stream()
                                         .flatMap(agent -> selectTexts(agent, "network.address", "networkString")))),
                         event.entry().memberName() + " " + event.entry().shard() + "-"
@@ -112,22 +83,21 @@ final class AccountingRow {
                 : stated;
     }
 
-    /** Returns {@code subjects} and the other ids that an event gives in the same reference, such as a record number. */
-    private static PatientSet addAliases(EventTree tree, List<PatientId> subjects) {
-        PatientSet queried = new PatientSet(subjects);
-        List<PatientId> aliases = new ArrayList<>(subjects);
-        Stream.of("entity", "agent")
-                .flatMap(path -> EventTree.selectElements(tree.resource(), path).stream())
-                .filter(participant -> namesPatient(tree, participant, queried))
-                .forEach(participant -> listIds(tree, participant)
-                        .map(PatientId::parse)
-                        .filter(id -> !queried.contains(id))
-                        .forEach(aliases::add));
-        return new PatientSet(aliases);
+    private static String describeOtherPatients(int idCount) {
+        return idCount == 0 ? "and possibly another patient" : "and " + idCount + " other patient ids";
     }
 
-    private static boolean namesPatient(EventTree tree, JsonNode participant, PatientSet patients) {
-        return listIds(tree, participant).map(PatientId::parse).anyMatch(patients::contains);
+    /** The observer of an event may be a patient. */
+    private static Stream<String> selectSources(JsonNode resource, EventPatients patients) {
+        return patients.describesOtherPatient("source", resource.path("source"))
+                ? Stream.empty()
+                : selectTexts(
+                        resource,
+                        "source.site",
+                        "source.observer.display",
+                        "source.observer.reference",
+                        "source.observer.identifier.value",
+                        "source.identifier.value");
     }
 
     private static String describeParticipant(EventTree tree, JsonNode participant) {
@@ -135,18 +105,9 @@ final class AccountingRow {
                         participant, "name", "who.display", "what.display", "reference.display", "description")
                 .findFirst()
                 .orElse("");
-        String ids = listIds(tree, participant).distinct().collect(Collectors.joining(", "));
+        String ids = EventPatients.listIds(tree, participant).distinct().collect(Collectors.joining(", "));
         String text = name.isEmpty() || ids.isEmpty() ? name + ids : name + " (" + ids + ")";
         return text.isEmpty() && participant.has("query") ? "a search" : text;
-    }
-
-    private static Stream<String> listIds(EventTree tree, JsonNode participant) {
-        return tree
-                .listTokens(participant, List.of("who", "what", "reference", "userId", "identifier", "altId"))
-                .stream()
-                .map(token -> token.system() == null
-                        ? token.value()
-                        : token.system() + (token.isReference() ? "/" : "|") + token.value());
     }
 
     private static Stream<String> selectTexts(JsonNode root, String... paths) {
@@ -157,8 +118,6 @@ final class AccountingRow {
     }
 
     private static String joinTexts(Stream<String> texts) {
-        List<String> distinct = texts.filter(text -> !text.isEmpty()).distinct().toList();
-        return String.join("; ", distinct.subList(0, Math.min(distinct.size(), MAX_LISTED_COUNT)))
-                + (distinct.size() > MAX_LISTED_COUNT ? "; and " + (distinct.size() - MAX_LISTED_COUNT) + " more" : "");
+        return texts.filter(text -> !text.isEmpty()).distinct().collect(Collectors.joining("; "));
     }
 }

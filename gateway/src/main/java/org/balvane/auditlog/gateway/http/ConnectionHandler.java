@@ -42,6 +42,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
 
     /** A request whose body is arriving. After an error the body is discarded, so that the caller can read the response. */
     private static final class Incoming {
+        final boolean expectsErrorPage;
         final HttpRequest request;
         final MemoryBudget.Reservation reservation;
         String caller = "";
@@ -51,6 +52,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         HttpError error;
 
         Incoming(HttpRequest request, MemoryBudget.Reservation reservation) {
+            this.expectsErrorPage = ErrorPage.isRequested(request);
             this.request = request;
             this.reservation = reservation;
         }
@@ -288,7 +290,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
 
     private Reply finishFailure(Incoming request, Throwable failure) {
         HttpError error = convertFailure(HttpError.unwrap(failure));
-        Reply reply = error.toReply(request.request.uri().startsWith("/fhir"));
+        Reply reply = request.expectsErrorPage
+                ? ErrorPage.createReply(request.request, error)
+                : error.toReply(request.request.uri().startsWith("/fhir"));
         if (request.isPost() && !request.caller.isEmpty() && !error.isTemporary()) {
             problems.recordProblem(request.caller, reply.status().code(), String.valueOf(error.getMessage()));
         }

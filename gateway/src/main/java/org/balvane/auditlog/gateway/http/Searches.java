@@ -88,7 +88,7 @@ public final class Searches {
             throw new HttpError(
                     HttpResponseStatus.UNPROCESSABLE_ENTITY,
                     "the search took over " + SEARCH_TIMEOUT.toMinutes()
-                            + " minutes; limit the range of the log with _lastUpdated");
+                            + " minutes; leave out the entries saved before a later day (_lastUpdated)");
         } finally {
             search.cancel(true);
             permits.release();

@@ -81,8 +81,52 @@ final class AccountingPageIT {
         assertThat(page.select("script")).isEmpty();
         assertThat(csv.lines()).hasSize(4).last().asString().startsWith("\"Verdict\",\"complete\"");
         assertThat(csv).contains("\"'" + HOSTILE_NAME, "04:00:00 -06:00");
-        assertThat(List.of(page.html(), csv))
-                .allSatisfy(text -> assertThat(text).contains("1 other patient").doesNotContain("neighbor", "private"));
+        assertThat(List.of(page.text(), csv)).allMatch(text -> text.contains("1 other patient"));
+        assertThat(page.html() + csv).doesNotContain("neighbor", "private");
+    }
+
+    @Test
+    void aPatientsProofHoldsASharedEventOnlyOnRequest() throws Exception {
+        Document page = searchPage("patient", "Patient/17");
+
+        assertThat(page.select("#shared").text()).contains("leaves out 1 of the 2 events");
+        assertThat(verifyProof(page, "#proof")).containsExactly(EVENTS.get(0));
+        assertThat(verifyProof(page, "#shared-proof")).containsExactly(EVENTS.get(0), EVENTS.get(1));
+    }
+
+    private static List<String> verifyProof(Document page, String link) throws Exception {
+        Path file = Files.writeString(root.resolve("patient.jsonl"), downloadFile(page, link));
+        return Auditlog.runSuccessfully(
+                        "verify", "content", "--genesis", cluster.getDirectory().getGenesisFile(), file)
+                .lines()
+                .toList();
+    }
+
+    private static String downloadFile(Document page, String link) throws Exception {
+        return gateway.get("reader", "/" + page.select(link).attr("href")).body();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "patient, Patient/l7, Patient/l7",
+        "patient, 'Patient/17,Patient/none', Patient/none",
+        "agent, Practioner/4, Practioner/4",
+        "agent, Practitioner/, Practitioner/",
+        "agent, Miller, Miller",
+        "agent, 'Practitioner/none, Practitioner/4', Practitioner/none",
+        "agent, 'CN=Nobody,O=Mercy', 'CN=Nobody,O=Mercy'"
+    })
+    void anIdWithoutEventsIsAWarning(String field, String value, String unmatchedId) throws Exception {
+        Document page = searchPage(field, value);
+        String warning = "No event in this search has the id " + unmatchedId + ". ";
+
+        assertThat(page.select(".complete")).isEmpty();
+        assertThat(page.select(".warning").text()).contains(warning);
+        assertThat(downloadFile(page, "#csv").lines())
+                .last()
+                .asString()
+                .startsWith("\"Verdict\",\"warning\"")
+                .contains(warning);
     }
 
     @Test
@@ -95,6 +139,7 @@ final class AccountingPageIT {
     @Test
     void theVerdictCanLeaveOutASourceWithoutPatientKeys() throws Exception {
         try (GatewayProcess other = new GatewayProcess(cluster, 2, "http.timeout_seconds = 60").start()) {
+            assertThat(other.post("/v1/entries", EVENTS.getFirst()).statusCode()).isEqualTo(201);
             assertThat(other.post("/v1/entries", "a door opened").statusCode()).isEqualTo(201);
             assertThat(other.post("/v1/entries", "a chart was read", "Routing-Key", "MRN4711")
                             .statusCode())
@@ -221,6 +266,7 @@ final class AccountingPageIT {
         appendRecord(FhirSearchIT.ATNA_MESSAGE.replace("nurse4", userId));
 
         assertThat(searchPage("agent", userId).select("tbody td:eq(1)").text()).endsWith("(" + userId + ")");
+        assertThat(searchPage("agent", userId).select(".warning")).isEmpty();
     }
 
     @Test
@@ -257,7 +303,7 @@ final class AccountingPageIT {
                     Jsoup.parse(submitForm(other, "patient=Patient%2Flarge").body());
             Path file = Files.writeString(
                     root.resolve("parts.jsonl"),
-                    other.get("reader", "/" + page.select("#proof").attr("href"))
+                    other.get("reader", "/" + page.select("#shared-proof").attr("href"))
                             .body());
 
             assertThat(Auditlog.runSuccessfully(
@@ -282,7 +328,7 @@ final class AccountingPageIT {
         "agent=Dr.+Miller, only ids are searched",
         "agent=practitioner%2F4, only ids are searched",
         "agent=4&zone=Mars, zone is 'Mars'",
-        "agent=4&first_day=2026-03-05&last_day=2026-03-01, expected a later end"
+        "agent=4&first_day=2026-03-05&last_day=2026-03-01, 'the last day, 2026-03-01, is before the first day, 2026-03-05'"
     })
     void badInputGetsItsCauseAndNoTable(String form, String expectedCause) throws Exception {
         HttpResponse<String> response = submitForm(form);
@@ -293,6 +339,61 @@ final class AccountingPageIT {
                         .text())
                 .startsWith("No result")
                 .contains(expectedCause);
+    }
+
+    @Test
+    void aBrowserSignsInAgainAndPrintsWholeIds() throws Exception {
+        String uuid = "0b9f3c1e-7a52-4d6b-9c41-5e8a2f7d6b30";
+        String patient = "https://fhir.mercy-hospital.example/r4/Patient/" + uuid;
+        appendRecord(FhirSearchIT.createEvent(
+                "printed", 7, "Practitioner/" + uuid, List.of(patient, "DiagnosticReport/" + uuid)));
+        try (Browser browser = new Browser(root.resolve("printing"))) {
+            browser.addPasswords(gateway.readToken("monitor"), gateway.readToken("reader"));
+            browser.openPage(formatUrl(gateway, "/"));
+            assertThat(browser.evaluateScript("document.title")).isEqualTo("Audit log status");
+            browser.openPage(formatUrl(gateway, "/accounting"));
+            searchInBrowser(browser, patient);
+            assertThat(browser.evaluateScript("verdict.innerText")).startsWith("Complete.");
+
+            browser.emulatePrinter();
+
+            assertThat(browser.evaluateScript("""
+                            [...document.querySelectorAll('td span')]
+                                .filter(word => word.getClientRects().length == 1 && word.getBoundingClientRect().right <= innerWidth)
+                                .map(word => word.innerText).join(' ')""")).contains(patient, "Practitioner/" + uuid, "DiagnosticReport/" + uuid);
+            browser.openPage(formatUrl(gateway, "/"));
+            assertThat(browser.evaluateScript("document.title")).isEqualTo("Audit log status");
+        }
+    }
+
+    @Test
+    void aBrowserExplainsADownloadAfterARestart() throws Exception {
+        try (GatewayProcess other = new GatewayProcess(cluster, 3, "http.timeout_seconds = 60").start();
+                Browser browser = new Browser(root.resolve("downloading"))) {
+            browser.addPasswords(other.readToken("reader"));
+            browser.openPage(formatUrl(other, "/accounting"));
+            searchInBrowser(browser, "Patient/l7");
+            assertThat(browser.evaluateScript("verdict.innerText")).startsWith("Warning.");
+            other.terminate();
+            other.start();
+
+            browser.clickElement("#csv");
+
+            assertThat(browser.evaluateScript("document.body.innerText"))
+                    .contains("No result: the gateway no longer has this search's result; repeat the search.");
+            browser.clickElement("#search");
+            assertThat(browser.evaluateScript("document.title")).isEqualTo("Accounting of accesses");
+        }
+    }
+
+    private static void searchInBrowser(Browser browser, String patient) throws Exception {
+        assertThat(browser.evaluateScript("document.title")).isEqualTo("Accounting of accesses");
+        browser.evaluateScript("document.forms[0].patient.value = '" + patient + "'");
+        browser.clickElement("button");
+    }
+
+    private static String formatUrl(GatewayProcess server, String path) throws IOException {
+        return "http://127.0.0.1:" + server.readSettings().http().port() + path;
     }
 
     private static void appendRecord(String record) throws Exception {
