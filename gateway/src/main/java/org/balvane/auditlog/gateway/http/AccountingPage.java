@@ -191,7 +191,9 @@ public final class AccountingPage {
                                 output);
                     }
                 })
-                .withHeader(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=" + (includesShared ? "proof-with-other-patients.jsonl" : "proof.jsonl"));
+                .withHeader(
+                        HttpHeaderNames.CONTENT_DISPOSITION,
+                        "attachment; filename=" + (includesShared ? "proof-with-other-patients.jsonl" : "proof.jsonl"));
     }
 
     private void writeProof(Event event, CertifiedCheckpoint head, Opener opener, OutputStream output)

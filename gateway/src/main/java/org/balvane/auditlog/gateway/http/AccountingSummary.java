@@ -17,11 +17,13 @@ import org.balvane.auditlog.gateway.http.SearchResult.Event;
 record AccountingSummary(List<String> unmatchedIds, int sharedCount) {
     static AccountingSummary compute(SearchResult result) {
         LookupQuery query = result.verdict().query();
-        List<String> patients = new ArrayList<>(query.keys().stream().map(Bytes::toUtf8).toList());
+        List<String> patients =
+                new ArrayList<>(query.keys().stream().map(Bytes::toUtf8).toList());
         List<PatientId> subjects = patients.stream().map(PatientId::parse).toList();
         // The form's only criterion has the whole text of its field, and then each part between commas.
-        List<String> agents =
-                query.criteria().isEmpty() ? List.of() : query.criteria().getFirst().values();
+        List<String> agents = query.criteria().isEmpty()
+                ? List.of()
+                : query.criteria().getFirst().values();
         List<String> unmatchedAgents = new ArrayList<>(agents);
         int sharedCount = 0;
         for (Event event : result.events()) {

@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 /** Reports a failure of the status page or the privacy officer's page to a browser. The template escapes every value. */
 final class ErrorPage {
     private static final Pattern STATUS_URI = Pattern.compile("/(?:\\?.*)?");
-    private static final Template TEMPLATE = Mustache.compiler().compile(MonitoringEndpoints.readResource("error.html"));
+    private static final Template TEMPLATE =
+            Mustache.compiler().compile(MonitoringEndpoints.readResource("error.html"));
 
     private ErrorPage() {}
 
@@ -23,7 +24,8 @@ final class ErrorPage {
     /** A browser asks for another token only after a 401, and keeps one token for each realm. */
     static Reply createReply(HttpRequest request, HttpError error) {
         HttpResponseStatus status = error.toReply(false).status();
-        boolean needsToken = status.equals(HttpResponseStatus.UNAUTHORIZED) || status.equals(HttpResponseStatus.FORBIDDEN);
+        boolean needsToken =
+                status.equals(HttpResponseStatus.UNAUTHORIZED) || status.equals(HttpResponseStatus.FORBIDDEN);
         String permission = isAccounting(request) ? "read" : "status";
         String message = needsToken
                 ? "sign in with any user name and, as the password, a token that has the permission '" + permission

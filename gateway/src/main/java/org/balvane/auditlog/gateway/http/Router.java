@@ -100,7 +100,11 @@ public final class Router {
         addGetRoute("/accounting", read, accounting::showForm);
         addFormRoute("/accounting", read, accounting::showAccounting, AccountingPage.FIELDS.toArray(String[]::new));
         addGetRoute("/accounting/" + SEARCH_ID + "\\.csv", read, accounting::downloadCsv, "zone");
-        addGetRoute("/accounting/" + SEARCH_ID + "\\.jsonl", read, accounting::downloadProof, AccountingPage.SHARED_PARAMETER);
+        addGetRoute(
+                "/accounting/" + SEARCH_ID + "\\.jsonl",
+                read,
+                accounting::downloadProof,
+                AccountingPage.SHARED_PARAMETER);
         addGetRoute("/v1/configurations", appendOrRead, reads::listConfigurations);
         addGetRoute("/", status, monitoring::showStatus, "shard");
         addGetRoute("/metrics", status, monitoring::showMetrics);

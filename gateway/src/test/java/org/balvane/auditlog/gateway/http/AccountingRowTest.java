@@ -47,7 +47,9 @@ final class AccountingRowTest {
     void showsNothingOfAnotherPatient(String rest) {
         Event event = createEvent("{'resourceType':'AuditEvent'," + ENTITIES + rest + "}");
 
-        assertThat(formatRow(event, SUBJECTS)).contains("Patient/40", "other patient").doesNotContain("Roe", "HIV");
+        assertThat(formatRow(event, SUBJECTS))
+                .contains("Patient/40", "other patient")
+                .doesNotContain("Roe", "HIV");
         assertThat(new EventPatients(event, SUBJECTS).isSharedEntry()).isTrue();
         assertThat(formatRow(event, List.of())).contains("HIV");
     }
@@ -75,11 +77,13 @@ final class AccountingRowTest {
 
     @Test
     void aBundleIsSharedOnlyIfItHoldsMoreThanThePatientsEvent() {
-        String bundle = "{'resourceType':'Bundle','entry':[{'resource':{'resourceType':'AuditEvent'," + ENTITIES + "]}},"
-                + "{'resource':{'resourceType':'Patient','id':'40'}},"
-                + "{'resource':{'resourceType':'Observation','id':'9','subject':{'reference':'Patient/40'}}}]}";
+        String bundle =
+                "{'resourceType':'Bundle','entry':[{'resource':{'resourceType':'AuditEvent'," + ENTITIES + "]}},"
+                        + "{'resource':{'resourceType':'Patient','id':'40'}},"
+                        + "{'resource':{'resourceType':'Observation','id':'9','subject':{'reference':'Patient/40'}}}]}";
         Event own = createEvent(bundle);
-        Event shared = createEvent(bundle.replace("'subject':{'reference':'Patient/40'}", "'subject':{'display':'Roe'}"));
+        Event shared =
+                createEvent(bundle.replace("'subject':{'reference':'Patient/40'}", "'subject':{'display':'Roe'}"));
         Event partOfUnsplit = new Event(ENTRY.withEventIndex(0), own.data(), null);
 
         assertThat(List.of(own, shared, partOfUnsplit))

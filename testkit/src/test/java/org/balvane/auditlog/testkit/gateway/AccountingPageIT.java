@@ -139,7 +139,8 @@ final class AccountingPageIT {
     @Test
     void theVerdictCanLeaveOutASourceWithoutPatientKeys() throws Exception {
         try (GatewayProcess other = new GatewayProcess(cluster, 2, "http.timeout_seconds = 60").start()) {
-            assertThat(other.post("/v1/entries", EVENTS.getFirst()).statusCode()).isEqualTo(201);
+            assertThat(other.post("/v1/entries", EVENTS.getFirst()).statusCode())
+                    .isEqualTo(201);
             assertThat(other.post("/v1/entries", "a door opened").statusCode()).isEqualTo(201);
             assertThat(other.post("/v1/entries", "a chart was read", "Routing-Key", "MRN4711")
                             .statusCode())
@@ -360,7 +361,8 @@ final class AccountingPageIT {
             assertThat(browser.evaluateScript("""
                             [...document.querySelectorAll('td span')]
                                 .filter(word => word.getClientRects().length == 1 && word.getBoundingClientRect().right <= innerWidth)
-                                .map(word => word.innerText).join(' ')""")).contains(patient, "Practitioner/" + uuid, "DiagnosticReport/" + uuid);
+                                .map(word => word.innerText).join(' ')"""))
+                    .contains(patient, "Practitioner/" + uuid, "DiagnosticReport/" + uuid);
             browser.openPage(formatUrl(gateway, "/"));
             assertThat(browser.evaluateScript("document.title")).isEqualTo("Audit log status");
         }

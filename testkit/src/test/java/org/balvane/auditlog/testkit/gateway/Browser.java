@@ -110,7 +110,8 @@ final class Browser implements AutoCloseable {
                         URI.create("ws://127.0.0.1:" + String.join("", Files.readAllLines(portFile))),
                         new WebSocket.Listener() {
                             @Override
-                            public @Nullable CompletionStage<?> onText(WebSocket source, CharSequence part, boolean isLast) {
+                            public @Nullable CompletionStage<?> onText(
+                                    WebSocket source, CharSequence part, boolean isLast) {
                                 message.append(part);
                                 if (isLast) {
                                     handleMessage(JsonMapper.shared().readTree(message.toString()));
@@ -178,8 +179,8 @@ final class Browser implements AutoCloseable {
         responsesById.put(id, response);
         socket.sendText(
                         JsonMapper.shared()
-                                .writeValueAsString(
-                                        Map.of("id", id, "sessionId", sessionId, "method", method, "params", parameters)),
+                                .writeValueAsString(Map.of(
+                                        "id", id, "sessionId", sessionId, "method", method, "params", parameters)),
                         true)
                 .join();
         return response;
