@@ -69,6 +69,35 @@ func (chain configurationChain) isInLostSpan(shard int, index uint64) (isLost bo
 	return isLost
 }
 
+// restartTermGap separates the terms of a restarted shard from those of the branch that it has left.
+const restartTermGap = 1 << 20
+
+// verifyBlockRetained fails if h follows the point from which a later epoch restarted its shard, and is no block of that restart.
+func (chain configurationChain) verifyBlockRetained(h blockHeader) {
+	nextEpoch, restartTerm := h.epoch, uint64(0)
+	if h.handover == handoverConfiguration {
+		nextEpoch++
+	}
+	for _, recovery := range chain {
+		if recovery.extension == nil {
+			continue
+		}
+		for _, point := range recovery.extension.recoveryPoints {
+			if point.shard != h.origin.shard {
+				continue
+			}
+			p := point.block
+			if p.term > restartTerm {
+				restartTerm = p.term
+			}
+			restartTerm += restartTermGap
+			isAfter := h.epoch > p.epoch || h.epoch == p.epoch && (h.term > p.term || h.term == p.term && h.height > p.height)
+			require(recovery.epoch <= nextEpoch || h.term >= restartTerm || !isAfter,
+				"the block at height %d is beyond the recovery point of epoch %d", h.height, recovery.epoch)
+		}
+	}
+}
+
 func (d *decoder) readExtension() *extension {
 	e := &extension{d.readMemberSet(), map[string]uint64{}, nil}
 	previousName := ""

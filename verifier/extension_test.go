@@ -15,3 +15,25 @@ func TestLostSpans(t *testing.T) {
 		t.Error("a span applies only to its shard, and only until that shard's next recovery")
 	}
 }
+
+func TestLogMustNotEndBeyondARecoveryPoint(t *testing.T) {
+	point := recoveryPoint{block: blockID{term: 5, height: 10}}
+	chain := configurationChain{{}, {epoch: 1, extension: &extension{recoveryPoints: []recoveryPoint{point}}}}
+	for _, testCase := range []struct {
+		term, height uint64
+		handover     int
+		isRetained   bool
+	}{
+		{5, 10, handoverNone, true},
+		{5, 11, handoverNone, false},
+		{6, 10, handoverNone, false},
+		{5, 11, handoverConfiguration, true},
+		{5 + restartTermGap, 11, handoverNone, true},
+	} {
+		header := blockHeader{height: testCase.height, handover: testCase.handover}
+		header.term = testCase.term
+		if err := catchFailure(func() { chain.verifyBlockRetained(header) }); (err == nil) != testCase.isRetained {
+			t.Errorf("%+v gave %v", testCase, err)
+		}
+	}
+}

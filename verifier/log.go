@@ -134,8 +134,9 @@ func listFiles(path string) (files []string) {
 	}
 	requireNoError(err)
 	for _, entry := range entries {
-		// File servers show deleted files under names like .snapshot, ~snapshot and #recycle.
-		if entry.IsDir() && strings.ContainsAny(entry.Name()[:1], ".~#@$") {
+		// File servers show deleted files under names like .snapshot, ~snapshot and #recycle. A node keeps the blocks
+		// that a disaster recovery has removed from its log in lost-branches.
+		if entry.IsDir() && (strings.ContainsAny(entry.Name()[:1], ".~#@$") || entry.Name() == "lost-branches") {
 			continue
 		}
 		files = append(files, listFiles(filepath.Join(path, entry.Name()))...)

@@ -30,7 +30,9 @@ var verifiers = map[string]func(genesisPath, path string) string{
 		return fmt.Sprint(chain.verifyEvidence(decodeAll(file.getBytes("evidence"), (*decoder).readEvidence)))
 	},
 	"log": func(genesisPath, path string) string {
-		last, expired := verifyLog(readGenesis(genesisPath), readChain(genesisPath).getNewest(), path)
+		chain := readChain(genesisPath)
+		last, expired := verifyLog(readGenesis(genesisPath), chain.getNewest(), path)
+		chain.verifyBlockRetained(last)
 		result := fmt.Sprintf("%d %s", last.treeSize, encodeBase64(last.treeRoot[:]))
 		if expired != nil {
 			result += fmt.Sprintf(" from index %d; %s expired the earlier entries", expired.header.treeSize, expired.getMemberName())

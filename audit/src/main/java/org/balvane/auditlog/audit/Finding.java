@@ -43,6 +43,8 @@ public record Finding(
         FORBIDDEN_DELETION,
         /** The current policy keeps the entries of a member's expiry record, and nothing shows that the record preceded it. */
         UNCONFIRMED_EXPIRY,
+        /** Blocks lie beyond the point of a disaster recovery, and no later block confirms them. Their signers may all be honest. */
+        BEYOND_RECOVERY_POINT,
         MISSING_SHARD,
         /** Two certified checkpoints cannot lie on one chain. */
         CONFLICTING_CHECKPOINTS,

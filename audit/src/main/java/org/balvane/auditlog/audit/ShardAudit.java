@@ -278,7 +278,9 @@ final class ShardAudit implements Closeable {
 
     /** Compares an anchor; if it is not {@code required}, the log may end before it. */
     void checkAnchor(Claim claim, boolean required) throws IOException {
-        claimedSize = Math.max(claimedSize, claim.getCheckpoint().treeSize());
+        if (!isBeyondRecoveryPoint(claim.getCheckpoint())) {
+            claimedSize = Math.max(claimedSize, claim.getCheckpoint().treeSize());
+        }
         if (checkClaim(claim, required)) {
             anchoredSize = Math.max(anchoredSize, claim.getCheckpoint().treeSize());
         }
@@ -286,7 +288,16 @@ final class ShardAudit implements Closeable {
 
     /** Returns whether the stored blocks contain the receipt's tree. */
     boolean checkReceipt(Claim claim) throws IOException {
-        return checkClaim(claim, true) || uncommitted.contains(claim.getCheckpoint());
+        Checkpoint checkpoint = claim.getCheckpoint();
+        // A verified receipt's entry precedes the recovery point, even if the rest of its tree is lost.
+        return checkClaim(claim, true) || uncommitted.contains(checkpoint) || isBeyondRecoveryPoint(checkpoint);
+    }
+
+    /** Returns whether this log has been restarted from a block that may precede {@code checkpoint}, which then contradicts nothing. */
+    private boolean isBeyondRecoveryPoint(Checkpoint checkpoint) {
+        ConfigurationChain activated = newest.getConfigurations();
+        return checkpoint.height() > activated.computeRetainedHeight(shard, checkpoint.epoch())
+                || !activated.isRetained(checkpoint);
     }
 
     /** Returns whether the log contains the claim's tree. Call it after the last segment was added. */
@@ -307,6 +318,7 @@ final class ShardAudit implements Closeable {
                     && checkpoint.treeRoot().equals(tail.summary().treeRoot());
         } else {
             if (required
+                    && !isBeyondRecoveryPoint(checkpoint)
                     && !excludesLaterBlocks()
                     && !uncommitted.contains(checkpoint)
                     && (longestExtension == null
@@ -319,8 +331,9 @@ final class ShardAudit implements Closeable {
         if (matches) {
             matchedCount++;
             matchedSize = Math.max(matchedSize, checkpoint.treeSize());
-        } else if (firstConflict == null
-                || checkpoint.height() < firstConflict.getCheckpoint().height()) {
+        } else if (!isBeyondRecoveryPoint(checkpoint)
+                && (firstConflict == null
+                        || checkpoint.height() < firstConflict.getCheckpoint().height())) {
             firstConflict = claim;
         }
         return matches;
@@ -408,6 +421,16 @@ final class ShardAudit implements Closeable {
             findings.add(describeFork(firstFork, chain));
         }
         BlockHeader tail = newest.getHeader();
+        if (!chain.isRetained(tail)) {
+            findings.add(new Finding(
+                    Finding.Kind.BEYOND_RECOVERY_POINT,
+                    shard,
+                    Math.min(tail.height(), chain.computeRetainedHeight(shard, tail.epoch()) + 1),
+                    chain.computeRetainedSize(shard, tail.epoch(), tail.treeSize()),
+                    "this copy ends at height " + tail.height() + " of epoch " + tail.epoch()
+                            + ", on a branch that the disaster recovery of epoch " + chain.findExcludingEpoch(tail)
+                            + " may have lost; expected a copy from a node that has rejoined the shard"));
+        }
         if (bounds != null && !hasInvalidSegmentAt(tail.height() + 1, Long.MAX_VALUE)) {
             bounds.findMissingEnd(tail).ifPresent(findings::add);
             bounds.findDiscontinuity(table, tail).ifPresent(findings::add);
@@ -493,6 +516,19 @@ final class ShardAudit implements Closeable {
         long height = fork.existing().height();
         SegmentFile existingFile = fork.existing().source();
         SegmentFile blockSource = height >= fork.file().firstHeight() ? fork.file() : existingFile;
+        for (SegmentFile file : List.of(existingFile, fork.file())) {
+            List<SignedHeader> headers = SegmentSource.readCommittedHeaders(file);
+            if (!headers.isEmpty() && !chain.isRetained(headers.getLast().header())) {
+                BlockHeader last = headers.getLast().header();
+                return new Finding(
+                        Finding.Kind.BEYOND_RECOVERY_POINT,
+                        shard,
+                        height,
+                        chain.computeRetainedSize(shard, last.epoch(), last.treeSize()),
+                        file.path() + " holds a branch that the disaster recovery of epoch " + chain.findExcludingEpoch(last)
+                                + " has lost; move it and that branch's later segments out of the copy");
+            }
+        }
         return new Finding(
                 Finding.Kind.CONFLICTING_CHECKPOINTS,
                 shard,

@@ -405,11 +405,34 @@ class AuditTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"tmp", "damaged", "retained"})
+    @CsvSource({"tmp", "damaged", "retained", "lost-branches"})
     void ignoresTheFilesThatANodeHasSetAside(String subdirectory) throws Exception {
         Path log = writeLongLog();
         Files.writeString(Files.createDirectories(log.resolve(subdirectory)).resolve("000000000001.open"), "torn");
         assertThat(verifyLog(log).findings()).isEmpty();
+    }
+
+    @Test
+    void branchThatARecoveryHasLostFailsAndItsAnchorsAccuseNobody() throws Exception {
+        appendBlocks(chain, 2);
+        TestChain lost = copyChain();
+        lost.appendEntries(new ProducerId(1, 0, 0), lost.createEntries(5, 100));
+        otherShard.appendRecords(List.of(createAnchor(lost, lost.getHeight())));
+        chain.appendRecords(List.of(chain.signRecovery(chain.getHeight())));
+        appendBlocks(chain, 5);
+        TestLogs.writeLog(directory.resolve("0"), chain);
+        TestLogs.writeLog(directory.resolve("1"), otherShard);
+
+        assertThat(auditCluster().findings()).isEmpty();
+
+        Path lostLog = TestLogs.writeLog(directory.resolve("lost"), lost);
+        AuditOptions options = new AuditOptions(List.of(), false, Instant.MAX, false, false);
+        assertSingleFinding(
+                Audit.run(chain.getState().getConfigurations(), SegmentInventory.scan(List.of(lostLog)), options, _ -> {}),
+                Kind.BEYOND_RECOVERY_POINT,
+                0,
+                20);
+        assertThat(auditCluster().findings()).extracting(Finding::kind).contains(Kind.BEYOND_RECOVERY_POINT).doesNotContain(Kind.CONFLICTING_CHECKPOINTS);
     }
 
     private static void appendBlocks(TestChain target, int blockCount) {

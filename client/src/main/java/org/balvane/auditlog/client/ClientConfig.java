@@ -1,5 +1,8 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,9 +102,12 @@ public final class ClientConfig {
         this.tlsCredentials = Credentials.read(tlsFile);
         try {
             Path learnedFile = getLearnedGenesisFile();
-            this.configurations = Files.exists(learnedFile)
-                    ? given.extendAll(GenesisFile.read(learnedFile).getSuccessors())
-                    : given;
+            List<SignedConfiguration> learned =
+                    Files.exists(learnedFile) ? GenesisFile.read(learnedFile).getSuccessors() : List.of();
+            ConfigurationChain known = given.extendAll(learned);
+            this.configurations = known.getEpoch() > learned.size() && isLeaving(known)
+                    ? known.getPrefix(known.getEpoch() - 1)
+                    : known;
             this.identity = new TrustStore(configurations.getNewest()).authenticate(tlsCredentials.certificate());
         } catch (VerificationException e) {
             throw new FormatException(stateDirectory + ": " + e.getMessage(), e);
@@ -119,6 +125,21 @@ public final class ClientConfig {
         this.sealingDirectory = new SealingDirectory(
                 file.resolveSibling(settings.sealingDirectory()),
                 identity instanceof Identity.Client || identity instanceof Identity.Operator ? getAuthor() : null);
+    }
+
+    /** A file cannot show that the removal of this credential's member has activated, so the nodes decide. */
+    private boolean isLeaving(ConfigurationChain chain) {
+        Configuration previous = chain.getConfiguration(chain.getEpoch() - 1);
+        try {
+            int member = switch (new EpochTrust(previous, chain.getNewest(), List.of()).authenticate(tlsCredentials.certificate())) {
+                case Identity.Client client -> client.id().member();
+                case Identity.Operator operator -> operator.member();
+                case Identity.Node _, Identity.Auditor _ -> -1;
+            };
+            return member >= 0 && !chain.getNewest().isVoter(member);
+        } catch (CertificateException _) {
+            return false;
+        }
     }
 
     /** Loads {@code file}. A malformed file, or a credential of another cluster, is a {@link FormatException}. */

@@ -18,6 +18,12 @@ public interface ReplicaListener {
     /** Reports the configurations that this shard has activated, at start and on every change. */
     void onConfigurations(ConfigurationChain configurations);
 
+    /**
+     * Reports, once, that the root or the newest checkpoint is on a branch that a disaster recovery in {@code configurations} has lost. The
+     * replica cannot continue. The host moves the blocks that are not retained aside, and starts another.
+     */
+    default void onLostBranch(ConfigurationChain configurations) {}
+
     void onTermChange(TermChange change);
 
     void onWarning(Warning warning, int member, String detail);

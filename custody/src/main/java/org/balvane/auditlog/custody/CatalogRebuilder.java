@@ -17,6 +17,10 @@ import org.balvane.auditlog.storage.LogHistory;
 public final class CatalogRebuilder {
     private CatalogRebuilder() {}
 
+    public static Path getCatalogFile(Path dataDirectory) {
+        return CodedLayout.of(dataDirectory).getCatalog();
+    }
+
     /** Appends the statements of {@code coded} that the catalog lacks. Returns false if the node lacks a block with one of them. */
     public static boolean completeCatalog(Path dataDirectory, LogHistory history, RangeSeries coded)
             throws IOException {

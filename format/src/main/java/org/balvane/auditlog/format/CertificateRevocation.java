@@ -41,6 +41,11 @@ public record CertificateRevocation(
     }
 
     @Override
+    public int getMember() {
+        return holder.member();
+    }
+
+    @Override
     public String describeTarget() {
         return "every earlier certificate of " + holder;
     }

@@ -17,6 +17,11 @@ public record ClientRevocation(ClientId client, PublicKey adminKey, Signature si
     }
 
     @Override
+    public int getMember() {
+        return client.member();
+    }
+
+    @Override
     public String describeTarget() {
         return client.toString();
     }

@@ -121,6 +121,12 @@ public final class ConfigurationChain {
         return new Successors.Deltas(lastEpoch, deltas.toBytes());
     }
 
+    /** Returns this chain without the epochs after {@code lastEpoch}. */
+    public ConfigurationChain getPrefix(int lastEpoch) {
+        return new ConfigurationChain(
+                genesis, genesisHash, successors.subList(0, lastEpoch), encodedEpochs.subList(0, lastEpoch), verifier);
+    }
+
     /** Like {@link #extendAll(List)}. */
     public ConfigurationChain extendAll(Successors documents) throws VerificationException {
         return switch (documents) {
@@ -172,32 +178,38 @@ public final class ConfigurationChain {
         }
     }
 
-    /** Throws unless {@link #isRetained(int, BlockId)}. */
+    /** Throws unless {@link #isRetained(BlockHeader)}. */
     public void verifyRetained(BlockHeader header) throws BeyondRecoveryPointException {
-        int shard = header.origin().shard();
-        if (!isRetained(shard, header.computeId())) {
-            throw new BeyondRecoveryPointException("the block at height " + header.height() + " of shard " + shard
-                    + ", from epoch " + header.epoch()
-                    + ", is beyond the point of a later disaster recovery, at height "
-                    + computeRetainedHeight(shard, header.epoch()));
+        int epoch = findExcludingEpoch(header);
+        if (epoch > 0) {
+            throw new BeyondRecoveryPointException("the block at height " + header.height() + " of shard "
+                    + header.origin().shard() + ", from epoch " + header.epoch()
+                    + ", is beyond the point of the disaster recovery of epoch " + epoch);
         }
     }
 
     /**
-     * Returns whether every later restart of {@code shard} certainly has the committed {@code block} in its chain: the block precedes the recovery
-     * point, or the restart has produced it. Any other block is in the log only if a retained block descends from it.
+     * Returns whether every later restart of its shard certainly has the committed block of {@code header} in its chain. Any other block is
+     * unconfirmed: it is in the log only if a retained block descends from it.
      */
-    public boolean isRetained(int shard, BlockId block) {
+    public boolean isRetained(BlockHeader header) {
+        return findExcludingEpoch(header) == 0;
+    }
+
+    /** Returns the first later epoch whose recovery point {@code header} follows without being a block of that restart, or 0. */
+    public int findExcludingEpoch(BlockHeader header) {
+        int shard = header.origin().shard();
+        int nextEpoch = header.epoch() + (header.handover() == Handover.CONFIGURATION ? 1 : 0);
         for (Configuration recovery : recoveries) {
             RecoveryPoint point = recovery.extension().findRecoveryPoint(shard);
             if (point != null
-                    && recovery.epoch() > block.epoch()
-                    && block.isAfter(point.block())
-                    && block.term() < computeRestartTerm(shard, recovery.epoch())) {
-                return false;
+                    && recovery.epoch() > nextEpoch
+                    && header.term() < computeRestartTerm(shard, recovery.epoch())
+                    && header.computeId().isAfter(point.block())) {
+                return recovery.epoch();
             }
         }
-        return true;
+        return 0;
     }
 
     /** Returns the first term of the last restart of {@code shard} up to {@code epoch}, or 0. It is above every term of the earlier branches. */

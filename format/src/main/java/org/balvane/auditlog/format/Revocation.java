@@ -7,4 +7,9 @@ public sealed interface Revocation extends ControlRecord permits ClientRevocatio
 
     /** Names what is revoked, for messages. */
     String describeTarget();
+
+    /** Returns the member that has signed it, and whose credential it ends. */
+    int getMember();
+
+    PublicKey adminKey();
 }

@@ -155,6 +155,12 @@ public final class LedgerState {
                 : pending.getLearners(getConfigurations().getNewest());
     }
 
+    /** Returns why the pending configuration would leave the coded history without its margin, or null. The ledger allows that after 7 days. */
+    public @Nullable String findMarginViolation() {
+        PendingChange pending = contents.pending();
+        return pending == null ? null : getRanges().findChangeViolation(getConfigurations(), pending.getNext(), true);
+    }
+
     /** Returns the record that takes the shard one step toward {@code successor}. */
     public ControlRecord createSuccessorRecord(SignedConfiguration successor) {
         return contents.pending() == null && contents.changesVoters(successor.configuration())
@@ -355,6 +361,7 @@ public final class LedgerState {
     private String describeDelay() {
         SignedConfiguration pending = getPendingConfiguration();
         String delay = pending == null ? null : findViolation(pending);
+        delay = delay == null ? findMarginViolation() : delay;
         return delay == null ? "" : ", but " + delay;
     }
 

@@ -39,8 +39,12 @@ public final class UpgradeTally {
         return epoch == announcement.epoch() && version == announcement.version();
     }
 
-    /** Counts the {@code offer} that {@code sender} made while {@code window} was open, unless it is for another epoch or version. */
+    /** Counts the {@code offer} that {@code sender} made while {@code window} was open, unless it is for another epoch or version. An offer of the active version withdraws the earlier ones. */
     public void addOffer(int sender, LedgerUpgrade offer, long window) throws VerificationException {
+        if (isFor(offer.epoch(), offer.version() + 1)) {
+            offerWindowsByMember.remove(sender);
+            votes.remove(sender);
+        }
         if (!isFor(offer.epoch(), offer.version())) {
             return;
         }

@@ -48,6 +48,18 @@ final class LedgerVersionTest {
     }
 
     @Test
+    void withdrawnOfferNoLongerCounts() throws Exception {
+        for (int member : List.of(1, 2)) {
+            tally.addOffer(member, new LedgerUpgrade(0, 2, MemberSignatures.EMPTY), 0);
+        }
+        tally.addOffer(1, new LedgerUpgrade(0, 1, MemberSignatures.EMPTY), 0);
+        tally.addOffer(3, new LedgerUpgrade(0, 2, MemberSignatures.EMPTY), 0);
+
+        assertThat(tally.createOffer(0, cluster.signingKeys.getFirst(), MemberSet.EMPTY, 0).signatures())
+                .isEqualTo(MemberSignatures.EMPTY);
+    }
+
+    @Test
     void upgradeMustNameTheNextVersionAndTheCurrentEpoch() {
         assertThat(IntStream.rangeClosed(0, 3)
                         .filter(version -> chain.getState().isAdmissible(chain.signUpgrade(version))))

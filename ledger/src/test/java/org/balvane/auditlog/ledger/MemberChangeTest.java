@@ -1,5 +1,10 @@
 package org.balvane.auditlog.ledger;
 
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Member;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.ArrayList;
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -86,6 +91,47 @@ final class MemberChangeTest {
                 .contains("have not caught up");
         assertThat(PendingChange.create(successor, oldWindow).findDelay(cluster.chain.getNewest(), windows))
                 .isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the later successor")
+    void quorumCanSupersedeAPendingChange() {
+        SignedConfiguration pending = announceChange(1, MemberSet.EMPTY);
+        TestChain activated = new TestChain(cluster, 0);
+        chain.getBlocks().forEach(activated::appendBlock);
+        new TestReports(cluster, activated).appendWindows(1, MemberSet.EMPTY);
+        activated.appendRecords(List.of(activated.signReadiness(7)));
+        activated.appendRecords(List.of(pending));
+        SignedConfiguration cancellation = activated.signMemberChange(0, MemberSet.of(7));
+
+        assertThat(List.of(cancellation, new PendingConfiguration(cancellation)))
+                .as("a record with the later successor")
+                .anyMatch(chain.getState()::isAdmissible);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the newcomer's client")
+    void newcomerInheritsNoRevokedClientNumber() {
+        ClientId client = new ClientId(3, 0);
+        chain.appendRecords(List.of(chain.signRevocation(client)));
+        List<Member> members = new ArrayList<>(cluster.chain.getNewest().members());
+        members.set(3, cluster.createMember(cluster.chain.getNewest().shardCount()));
+
+        chain.activateConfiguration(members, List.of());
+
+        assertThat(chain.getState().isRevokedByMember(client)).as("the newcomer's client is revoked").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "a bundle from before the recovery")
+    void bundleThatARecoveryHasLostCannotBeReplayed() {
+        chain.appendEntries(1, 10);
+        Bundle lost = chain.signBundle(new ProducerId(0, 0, 0), chain.createEntries(1, 10));
+
+        chain.appendRecords(List.of(chain.signRecovery(chain.getHeight())));
+
+        assertThatThrownBy(() -> chain.append(List.of(), List.of(lost), Handover.NONE), "a bundle from before the recovery")
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     @Test

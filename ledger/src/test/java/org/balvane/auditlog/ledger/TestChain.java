@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import org.balvane.auditlog.format.VerificationException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -103,6 +104,33 @@ public final class TestChain {
                         header.epoch(),
                         signingKeys.get((int) height - 1),
                         header.toCheckpoint().getSignedMessage()));
+    }
+
+    /** Replaces the newest state by one whose open window is {@code windowCount} later. Its block no longer leads to it. */
+    public void skipWindows(long windowCount) throws VerificationException {
+        LedgerState state = getState();
+        Reputation reputation = state.getContents().reputation();
+        ScoringWindows windows = reputation.windows();
+        StateContents contents = state.getContents()
+                .withReputation(new Reputation(
+                        new ScoringWindows(windows.openWindow() + windowCount, windows.timeMillis(), windows.tallies(), windows.clocksMillis()),
+                        reputation.members(),
+                        reputation.policy()));
+        BlockHeader header = state.getHeader();
+        states.set(
+                states.size() - 1,
+                LedgerState.resume(
+                        state.getConfigurations(),
+                        new BlockHeader(
+                                header.origin(),
+                                header.leadership(),
+                                header.height(),
+                                header.parentHash(),
+                                header.payload(),
+                                contents.summarize(state.getFrontier(), contents.computeGate(MemberSet.EMPTY)),
+                                header.handover()),
+                        state.getFrontier(),
+                        Section.encodeAll(contents.toSections())));
     }
 
     public Snapshot createSnapshot(long height) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.format.Revocation;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.List;
@@ -166,6 +167,24 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
     public List<Evidence> getEvidence() {
         ReplicaSession current = findRunningSession();
         return current == null ? List.of() : current.getReplica().getStatus().evidence();
+    }
+
+    @Override
+    public List<Revocation> getRevocations() {
+        return context.files().getRevocations().list();
+    }
+
+    @Override
+    public void restoreRevocation(Revocation revocation) {
+        if (RevocationStore.isAuthentic(revocation, getConfigurations())) {
+            context.files().getRevocations().add(revocation);
+        }
+    }
+
+    /** Is called every {@link CrossShardRelay#ROUND_MILLIS}. */
+    void runRound() {
+        runOnSession(ReplicaSession::runRound);
+        relay.runRound();
     }
 
     private void runOnSession(Consumer<ReplicaSession> action) {

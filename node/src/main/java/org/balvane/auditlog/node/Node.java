@@ -92,7 +92,7 @@ final class Node implements AutoCloseable {
             while (!stopRequest.await(MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
                 context.files().synchronize(context.endpoint());
                 supervisor.replaceFailedReplica();
-                context.threads().getEventLoop().execute(dispatcher.getRelay()::runRound);
+                context.threads().getEventLoop().execute(dispatcher::runRound);
             }
             supervisor.handOverLeadership();
         }

@@ -29,6 +29,7 @@ final class NodeFiles {
     private final Path generationRecord;
     private final MemberStores stores;
     private final SigningKeys signingKeys;
+    private final RevocationStore revocations;
     private ConfigurationChain savedConfigurations;
     private FileTime tlsFileTime;
     private volatile Credentials credentials;
@@ -56,6 +57,7 @@ final class NodeFiles {
         }
         tlsFileTime = Files.getLastModifiedTime(tlsFile);
         credentials = Credentials.read(tlsFile);
+        revocations = new RevocationStore(genesisFile, savedConfigurations);
     }
 
     NodeSettings getSettings() {
@@ -82,6 +84,10 @@ final class NodeFiles {
         return credentials;
     }
 
+    RevocationStore getRevocations() {
+        return revocations;
+    }
+
     SigningKeys getSigningKeys() {
         return signingKeys;
     }
@@ -101,12 +107,13 @@ final class NodeFiles {
                         configuration.members().get(settings.member()).signingKey());
     }
 
-    /** Loads new signing keys and a renewed TLS certificate, and saves new configurations. */
+    /** Loads new signing keys and a renewed TLS certificate, and saves new configurations and revocations. */
     void synchronize(Endpoint endpoint) {
         StringBuilder problems = new StringBuilder();
         runStep(problems, "load the signing keys", signingKeys::reload);
         runStep(problems, "load the TLS certificate", () -> reloadCredentials(endpoint));
         runStep(problems, "save the configurations", () -> saveConfigurations(endpoint.getConfigurations()));
+        runStep(problems, "save the revocations", revocations::saveAdded);
         if (!problems.isEmpty() && !lastProblem.contentEquals(problems)) {
             LOG.warn("{}", problems);
         }
@@ -143,7 +150,7 @@ final class NodeFiles {
     }
 
     /** Several nodes may share the file. One that overwrites a later epoch restores it when it learns that epoch. */
-    private void saveConfigurations(ConfigurationChain known) throws IOException {
+    synchronized void saveConfigurations(ConfigurationChain known) throws IOException {
         if (known.getEpoch() > savedConfigurations.getEpoch()) {
             if (known.getEpoch() > GenesisFile.read(genesisFile).getEpoch()) {
                 GenesisFile.writeSuccessors(genesisFile, known);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.storage.LostBranchFiles;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -75,6 +76,7 @@ final class ReplicaSession implements AutoCloseable {
     private final LookupIndex lookupIndex;
     private final UpgradeConsentFile consentFile;
     private final RestartOrder restartOrder;
+    private final RevocationRestorer revocations;
     private int leader = -1;
     private @Nullable RevokedCertificates revokedCertificates;
 
@@ -115,7 +117,9 @@ final class ReplicaSession implements AutoCloseable {
                 new MeasuredStore(disk, context.metrics()),
                 new Listener(stored.intact()),
                 stored);
+        replica.addConfigurations(context.endpoint().getConfigurations());
         restartOrder.applyTo(replica);
+        revocations = new RevocationRestorer(context.files().getRevocations(), settings.shard());
         health = new ReplicaHealth(replica, settings.member(), context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
                 new ReplicaAdapter(
@@ -133,7 +137,7 @@ final class ReplicaSession implements AutoCloseable {
                         context.threads().getComputeExecutor(),
                         context.threads().getBlockingExecutor(),
                         context.threads().getCodedReadExecutor(),
-                        context.endpoint()::getConfigurations,
+                        this::getConfigurationsForClients,
                         consentFile,
                         context.files().getDataDirectory(),
                         context.metrics()::recordRefusal));
@@ -176,6 +180,7 @@ final class ReplicaSession implements AutoCloseable {
         CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
         marker.checkOriginal();
         NodeSettings settings = context.files().getSettings();
+        LostBranch.finishMove(context.files().getDataDirectory(), context.endpoint().getConfigurations(), settings.shard());
         RangeStore ranges = new RangeStore(
                 new Disk(),
                 context.files().getDataDirectory(),
@@ -260,6 +265,15 @@ final class ReplicaSession implements AutoCloseable {
         return custody;
     }
 
+    /** A client takes an epoch from a node for active, so one that removes members is withheld until it is. */
+    private ConfigurationChain getConfigurationsForClients() {
+        ConfigurationChain known = context.endpoint().getConfigurations();
+        ConfigurationChain active = replica.getCheckpointedState().getConfigurations();
+        boolean isRemovalPending = known.getEpoch() == active.getEpoch() + 1
+                && !active.getNewest().getVoters().subtract(known.getNewest().getVoters()).isEmpty();
+        return isRemovalPending ? active : known;
+    }
+
     private CustodyStatus getCustodyStatus() {
         CertifiedRanges ranges = replica.getCheckpointedState().getRanges();
         return new CustodyStatus(
@@ -319,6 +333,13 @@ final class ReplicaSession implements AutoCloseable {
         replica.onPeerConnected(member);
     }
 
+    /** Acts on the configurations and revocations that have arrived outside the log. */
+    void runRound() {
+        replica.addConfigurations(context.endpoint().getConfigurations());
+        enforceRevocations(replica.getCheckpointedState());
+        revocations.offerMissing(replica);
+    }
+
     ConnectionHandler acceptClient(Connection connection) throws IOException {
         return service.accept(connection);
     }
@@ -347,6 +368,10 @@ final class ReplicaSession implements AutoCloseable {
         List<Configuration> adjacent = List.of();
         if (pending != null) {
             adjacent = List.of(chain.getNewest(), pending.configuration());
+            // A node that started on an empty disk trusts only the newest epoch, until it has caught up and finds that pending.
+            if (context.endpoint().getPeerConfiguration().epoch() > chain.getEpoch() && replica.getStatus().recovered()) {
+                context.endpoint().setEpochs(chain.getEpoch(), chain.getEpoch());
+            }
         } else if (chain.getEpoch() > 0
                 && !chain.getNewest().isVoter(context.files().getSettings().member())) {
             adjacent = List.of(chain.getConfiguration(chain.getEpoch() - 1));
@@ -356,7 +381,7 @@ final class ReplicaSession implements AutoCloseable {
 
     private void enforceRevocations(LedgerState state) {
         RevokedCertificates current = new RevokedCertificates(
-                state.getCertificateCutoffs(), state.getConfigurations().getNewest());
+                state.getCertificateCutoffs(), state.getConfigurations().getNewest(), revocations.listMissing(state, context.endpoint().getConfigurations()));
         if (!current.equals(revokedCertificates)) {
             revokedCertificates = current;
             context.endpoint().setRevokedCertificates(current);
@@ -409,6 +434,7 @@ final class ReplicaSession implements AutoCloseable {
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             context.decorator().observeCheckpoint(blocks);
             health.recordCheckpoint();
+            revocations.storeRevocations(blocks);
             enforceRevocations(state);
             trustChangingMembers(state);
             restartOrder.onCheckpoint(state);
@@ -446,6 +472,22 @@ final class ReplicaSession implements AutoCloseable {
                 ConfigurationChain trusted =
                         isDiskIntact ? configurations : context.endpoint().getConfigurations();
                 context.endpoint().setEpochs(configurations.getEpoch(), trusted.getEpoch());
+            }
+        }
+
+        @Override
+        public void onLostBranch(ConfigurationChain configurations) {
+            context.endpoint().addConfigurations(configurations);
+            boolean isRootLost = !configurations.isRetained(replica.getCheckpointedState().getHeader());
+            try {
+                if (isRootLost) {
+                    // The move must find the recovery point after a crash too.
+                    context.files().saveConfigurations(configurations);
+                    new LostBranchFiles(context.files().getDataDirectory()).startMove();
+                }
+                host.fail(new LostBranchException());
+            } catch (IOException e) {
+                host.fail(e);
             }
         }
 

@@ -127,6 +127,10 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     /** Runs on any thread. */
     private void recordFailure(Throwable cause) {
+        if (cause instanceof LostBranchException) {
+            dispatcher.setOutage(new Outage(false, String.valueOf(cause.getMessage())));
+            return;
+        }
         Outage outage = Outage.fromFailure(cause);
         dispatcher.setOutage(outage);
         context.metrics().recordReplicaFailure(outage.isStorageFailure());

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.format.CertificateRevocation;
+import org.balvane.auditlog.format.ClientRevocation;
+import org.balvane.auditlog.format.Revocation;
+import java.util.List;
 import java.security.cert.X509Certificate;
 import java.util.function.BiPredicate;
 import org.balvane.auditlog.format.CertificateHolder;
@@ -8,8 +12,8 @@ import org.balvane.auditlog.ledger.CertificateCutoffs;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.balvane.auditlog.transport.tls.TrustStore;
 
-/** Selects the TLS certificates of operators and nodes that the log has revoked. */
-record RevokedCertificates(CertificateCutoffs cutoffs, Configuration configuration)
+/** Selects the TLS certificates of operators and nodes that the log has revoked, and those that an {@code unlogged} revocation ends. */
+record RevokedCertificates(CertificateCutoffs cutoffs, Configuration configuration, List<Revocation> unlogged)
         implements BiPredicate<Identity, X509Certificate> {
     @Override
     public boolean test(Identity identity, X509Certificate certificate) {
@@ -18,9 +22,18 @@ record RevokedCertificates(CertificateCutoffs cutoffs, Configuration configurati
             case Identity.Node(int member, int shard) -> CertificateHolder.ofNode(member, shard);
             case Identity.Client _, Identity.Auditor _ -> null;
         };
+        long cutoffSeconds = holder == null ? 0 : cutoffs.getCutoffSeconds(holder);
+        for (Revocation revocation : unlogged) {
+            if (revocation instanceof ClientRevocation ofClient && identity.equals(new Identity.Client(ofClient.client()))) {
+                return true;
+            }
+            if (revocation instanceof CertificateRevocation ofCertificates && ofCertificates.holder().equals(holder)) {
+                cutoffSeconds = Math.max(cutoffSeconds, ofCertificates.cutoffSeconds());
+            }
+        }
         // A cutoff does not apply to a newcomer of an epoch that this shard has not activated yet.
         return holder != null
-                && certificate.getNotBefore().toInstant().getEpochSecond() < cutoffs.getCutoffSeconds(holder)
+                && certificate.getNotBefore().toInstant().getEpochSecond() < cutoffSeconds
                 && new TrustStore(configuration).isCertificateOf(certificate, identity);
     }
 }

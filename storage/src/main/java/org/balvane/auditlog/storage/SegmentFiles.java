@@ -120,7 +120,8 @@ public final class SegmentFiles {
                 layout.getSegmentDirectory(),
                 layout.getTemporaryDirectory(),
                 layout.getDamagedDirectory(),
-                layout.getRetainedDirectory());
+                layout.getRetainedDirectory(),
+ dataDirectory.resolve(LostBranchFiles.DIRECTORY_NAME));
     }
 
     /** Lists the ranges that were pruned from a data directory, by first height. */

@@ -66,7 +66,7 @@ public final class Connection {
     private @Nullable ConnectionHandler handler;
     private @Nullable ReassemblyBudget budget;
 
-    /** Null during the handshake, and in a client. */
+    /** Null during the handshake, in a client, and for a transfer of configurations. */
     private LoopBudget.@Nullable Account account;
 
     private int maxFrameLength = MAX_HANDSHAKE_FRAME_BYTES;
@@ -191,7 +191,7 @@ public final class Connection {
     }
 
     void close(IOException cause) {
-        if (isOpen && handshake.isAuthenticated()) {
+        if (isOpen && handshake.hasCertificate()) {
             sendFrame(
                     cause instanceof RejectedConnectionException ? REJECT : CLOSE,
                     Bytes.fromUtf8(sanitizeText(String.valueOf(cause.getMessage()))));
@@ -245,7 +245,7 @@ public final class Connection {
         handler = newHandler;
         maxFrameLength = maxInboundLength;
         budget = newBudget;
-        account = isDialer() && getPurpose() == Purpose.CLIENT
+        account = (isDialer() && getPurpose() == Purpose.CLIENT) || getPurpose() == Purpose.CONFIGURATIONS
                 ? null
                 : endpoint.getLoopBudget().getAccount(getPeer());
         Sockets.setAcknowledgementTimeout(channel, 0);

@@ -205,6 +205,14 @@ public final class Endpoint implements AutoCloseable {
         }
     }
 
+    /** Also accepts and dials the members of a later epoch, which this node's shard need not have activated. */
+    public synchronized void addConfigurations(ConfigurationChain newConfigurations) {
+        if (newConfigurations.getEpoch() > configurations.getEpoch()) {
+            configurations = newConfigurations;
+            setEpochs(activeEpoch, getPeerConfiguration().epoch());
+        }
+    }
+
     /**
      * Sets the known epochs by which a node acts, and closes the connections that they invalidate.
      *

@@ -18,6 +18,10 @@ abstract class Handshake {
     private @Nullable X509Certificate certificate;
     private @Nullable Identity peer;
     private @Nullable Hello peerHello;
+
+    /** Why the certificate names no member. Its holder may still send the configurations that do. */
+    private @Nullable String rejectionReason;
+
     private int elapsedMillis;
 
     Handshake(Endpoint endpoint) {
@@ -42,14 +46,20 @@ abstract class Handshake {
             endpoint.checkNotRevoked(peer, peerCertificate);
             onAuthenticated(connection);
         } catch (CertificateException | RejectedConnectionException e) {
-            connection.close(new RejectedConnectionException(String.valueOf(e.getMessage())));
+            if (peer == null && !connection.isDialer()) {
+                rejectionReason = String.valueOf(e.getMessage());
+            } else {
+                connection.close(new RejectedConnectionException(String.valueOf(e.getMessage())));
+            }
         }
     }
 
     /** Closes the connection unless the peer has the same identity under the current configuration. */
     final void reauthenticate(Connection connection) {
         try {
-            checkIdentity();
+            if (peer != null) {
+                checkIdentity();
+            }
         } catch (IOException e) {
             connection.close(String.valueOf(e.getMessage()));
         }
@@ -74,7 +84,11 @@ abstract class Handshake {
     final void readHello(Connection connection, Hello hello) {
         peerHello = hello;
         try {
-            if (hello.purpose() != Purpose.CLIENT) {
+            if (rejectionReason != null && hello.purpose() != Purpose.CONFIGURATIONS) {
+                throw new RejectedConnectionException(
+                        "it rejected this process's TLS certificate: " + rejectionReason);
+            }
+            if (hello.purpose() != Purpose.CLIENT && hello.purpose() != Purpose.CONFIGURATIONS) {
                 checkIdentity();
             }
             onHello(connection, hello);
@@ -90,8 +104,9 @@ abstract class Handshake {
         }
     }
 
-    final boolean isAuthenticated() {
-        return peer != null;
+    /** Returns whether the TLS handshake is complete. */
+    final boolean hasCertificate() {
+        return certificate != null;
     }
 
     final Identity getPeer() {

@@ -11,7 +11,7 @@ import org.balvane.auditlog.format.Origin;
  *
  * @param origin the cluster and shard of the node that accepts the connection
  * @param bootId identifies the sender's process
- * @param epoch the epoch that the sender has activated; only nodes exchange it
+ * @param epoch the epoch that the sender has activated; only nodes exchange it. A receiver of configurations names the newest that it knows
  */
 record Hello(Origin origin, Purpose purpose, long bootId, int epoch) implements Encodable {
     private static final int CLIENT_VERSION = 1;

@@ -9,5 +9,7 @@ public enum Purpose {
     /** Between two nodes of a shard, for large messages. */
     BULK,
     /** Between one member's nodes in two shards. */
-    SIBLING
+    SIBLING,
+    /** From a node to an outdated one of its shard, which need not know the dialer. It carries only signed configurations. */
+    CONFIGURATIONS
 }

@@ -48,6 +48,8 @@ final class Server {
     /** Bounds the event loop's time in TLS handshakes; the excess waits in the listen backlog. */
     private static final int MAX_ACCEPTS_PER_TICK = 512 * Endpoint.TICK_MILLIS / 1000;
 
+    private static final int CONFIGURATION_FRAMES_PER_SECOND = 100;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
 
     private final Endpoint endpoint;
@@ -60,6 +62,7 @@ final class Server {
     private final Map<Object, ClientGroup> clientGroups = new HashMap<>();
 
     private final ReassemblyBudget.Total foreignTotal = new ReassemblyBudget.Total(TOTAL_FOREIGN_REASSEMBLY_BYTES);
+    private final ReassemblyBudget configurationBudget = new ReassemblyBudget(8L * ConfigurationReceiver.MAX_MESSAGE_BYTES);
     private final ServerChannel channel;
     private int tickAcceptCount;
 
@@ -160,6 +163,10 @@ final class Server {
         void onHello(Connection connection, Hello hello) throws IOException {
             Origin origin = endpoint.getConfigurations().getOrigin(self.shard());
             checkOrigin(hello.origin(), origin);
+            if (hello.purpose() == Purpose.CONFIGURATIONS) {
+                receiveConfigurations(connection, hello);
+                return;
+            }
             ClientGroup group = hello.purpose() == Purpose.CLIENT ? findClientGroup(getPeer()) : null;
             if (group != null && group.connections().size() >= getMaxClientCount(getPeer())) {
                 throw new IOException("the owner of " + getPeer() + " has reached its limit of "
@@ -183,6 +190,18 @@ final class Server {
                 throw e;
             }
             handshakes.remove(connection);
+        }
+
+        /** The sender may be anybody, so the connection stays within the limit on handshakes. */
+        private void receiveConfigurations(Connection connection, Hello hello) {
+            int knownEpoch = endpoint.getConfigurations().getEpoch();
+            ConfigurationReceiver receiver =
+                    new ConfigurationReceiver(endpoint, knownEpoch, hello.epoch(), () -> handshakes.remove(connection));
+            connection.sendFrame(Connection.HELLO, new Hello(hello.origin(), hello.purpose(), 0, knownEpoch).encode());
+            connection.establish(receiver, ConfigurationReceiver.MAX_MESSAGE_BYTES, configurationBudget);
+            connection.limitFrameRate(CONFIGURATION_FRAMES_PER_SECOND);
+            ConfigurationReceiver.closeAfterTimeout(endpoint, connection);
+            receiver.closeIfComplete(connection);
         }
 
         @Override

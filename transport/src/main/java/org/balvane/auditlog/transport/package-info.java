@@ -41,7 +41,7 @@
  *       <td>A message of that channel. Between nodes, services use 0 to 15, and 16 carries datagram keys
  *   <tr><td>128
  *       <td>Hello, the first frame each way: version (u16: 1 for a client, 3 between nodes), origin, purpose (client,
- *           control, bulk, sibling), boot id, and between nodes the epoch that the sender has activated (u32)
+ *           control, bulk, sibling, configurations), boot id, and between nodes the epoch that the sender has activated (u32)
  *   <tr><td>129
  *       <td>Heartbeat: one byte, 1 if the sender has received nothing for 2 s
  *   <tr><td>130, 131
@@ -57,7 +57,12 @@
  * <p>A node authenticates its peers by the epoch that it has activated in its own shard, although
  * {@code configurations.json} may hold a later one. It accepts a member of the newest epoch too, once that member's
  * node has activated a later epoch than its own. It dials the addresses of both epochs in turn. A node that starts on
- * an empty or damaged disk uses only the newest epoch, which also names all clients.
+ * an empty or damaged disk uses only the newest epoch. Clients and operators count under either epoch, unless the newest
+ * revokes them.
+ *
+ * <p>A node that a peer rejects, or whose peer has missed a disaster recovery, opens a connection for configurations. The peer's
+ * hello names the newest epoch that it knows, and the node sends each later one up to its active epoch. They carry a quorum's
+ * signatures, so this is the one purpose for which a certificate with a node's subject need not be of a known member.
  *
  * <p>A host name may have several addresses. They are dialed 250 ms apart, and datagrams go to the one that the
  * connection uses. A name is looked up for each dial, and every 3 s while datagrams do not pass. If DNS fails or takes

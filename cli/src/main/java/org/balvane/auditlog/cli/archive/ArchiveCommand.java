@@ -80,6 +80,14 @@ public final class ArchiveCommand implements Callable<Integer> {
         }
         SegmentRange expected = directory.readSealedRange();
         Snapshot sealedEnd = directory.readSealedEnd();
+        if (sealedEnd != null && !archive.getGenesis().isRetained(sealedEnd.header())) {
+            addFailure(
+                    shard,
+                    "nothing is archived, since the node's log ends beyond the point of the disaster recovery of epoch "
+                            + archive.getGenesis().findExcludingEpoch(sealedEnd.header())
+                            + "; start the node, and run the command again once it has rejoined");
+            return;
+        }
         List<SegmentFile> files = directory.listSealedSegments();
 
         ShardTransfer transfer = new ShardTransfer(

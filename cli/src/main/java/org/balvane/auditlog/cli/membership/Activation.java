@@ -53,6 +53,10 @@ final class Activation {
         return !voterChange.getJoining().isEmpty();
     }
 
+    boolean removesMembers() {
+        return !replacements.members().union(voterChange.getLeaving()).isEmpty();
+    }
+
     boolean endsCredential(Identity identity) {
         MemberSet endedMembers = replacements.members().union(voterChange.getLeaving());
         return switch (identity) {

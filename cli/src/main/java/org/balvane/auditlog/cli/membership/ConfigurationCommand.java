@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.balvane.auditlog.client.ShardStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,10 +100,17 @@ public final class ConfigurationCommand {
     void proposeSuccessor(
             @Mixin GenesisOption genesis,
             @Mixin ProposedChanges changes,
+            @Option(names = "--has-retired-keys", description = "With --recover: the members still have the retired signing keys that the restart needs.")
+                    boolean hasRetiredKeys,
             @Option(names = "--output", required = true, paramLabel = "FILE") Path output)
             throws IOException {
         ConfigurationChain chain = genesis.readChain();
         Configuration successor = changes.createSuccessor(chain);
+        String problem = SuccessorCheck.findRetiredKeyProblem(chain, successor);
+        if (problem != null && !hasRetiredKeys) {
+            throw new FormatException(problem
+                    + ". Add a report or archive of a later epoch, or have those members find their keys and give --has-retired-keys");
+        }
         printChanges(chain, successor);
         ProposalFile.prepareOutput(output);
         ProposalFile.write(output, new SignedConfiguration(successor, MemberSignatures.EMPTY));
@@ -135,11 +144,12 @@ public final class ConfigurationCommand {
             @Mixin GenesisOption genesis,
             @Mixin ClientMixin clientOptions,
             @Option(names = "--output-directory", required = true, paramLabel = "D") Path directory)
-            throws IOException {
+            throws IOException, VerificationException {
         ConfigurationChain chain = genesis.readChain();
         int fileCount = 0;
         try (AuditLogClient client = clientOptions.openClient(StatusCommand.CLIENT_OPTIONS)) {
             checkSameCluster(chain, client);
+            chain = saveLaterEpochs(genesis, chain, client);
             for (CeremonyFile.Step step : CeremonyFile.Step.values()) {
                 Map<String, Hash> hashesByName =
                         new CeremonyExchange(client, chain).collectFiles(step, directory.resolve(step.toString()));
@@ -158,6 +168,20 @@ public final class ConfigurationCommand {
                     ExitCode.UNAVAILABLE, "no node that answered has a file about epoch " + (chain.getEpoch() + 1));
         }
         printLine("a quorum is " + chain.getNewest().getQuorum() + " members");
+    }
+
+    /** The nodes still hold the files of the last ceremony, which an outdated chain would take for the next. */
+    private ConfigurationChain saveLaterEpochs(GenesisOption genesis, ConfigurationChain known, AuditLogClient client)
+            throws IOException, VerificationException {
+        // A status makes the client learn the nodes' epochs, also in a stopped shard.
+        var _ = StatusCommand.fetchShards(client);
+        ConfigurationChain chain = known.extendAll(client.getConfigurations().getSuccessors());
+        if (chain.getEpoch() > known.getEpoch()) {
+            GenesisFile.writeSuccessors(genesis.getFile(), chain);
+            printWarning("saved epoch " + chain.getEpoch() + " in configurations.json beside " + genesis.getFile()
+                    + "; take that file to the machine that signs");
+        }
+        return chain;
     }
 
     @Command(name = "show", description = "Prints the changes and the hash of a proposal.")
@@ -235,12 +259,19 @@ public final class ConfigurationCommand {
             @Mixin ClientMixin clientOptions,
             @Option(names = "--wait", description = "Also wait until the added members have caught up and vote.")
                     boolean waitsForNewcomers,
+            @Option(names = "--save-only", description = "Only write the successor to configurations.json, so that a disaster recovery can follow it.")
+                    boolean savesOnly,
             @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of sign.") List<Path> files)
             throws IOException, VerificationException, InterruptedException, TimeoutException {
         ConfigurationChain known = genesis.readChain();
         SignedConfiguration successor = new VoteCollector(known, this::printWarning).collectSignatures(files);
         ConfigurationChain chain = known.extendAll(List.of(successor));
         int epoch = successor.configuration().epoch();
+        if (savesOnly) {
+            GenesisFile.writeSuccessors(genesis.getFile(), chain);
+            printLine("saved epoch " + epoch + "; a node that starts with this configurations.json submits it");
+            return;
+        }
         Activation activation = new Activation(chain.getConfiguration(epoch - 1), successor, this::printLine);
         try (AuditLogClient client = clientOptions.openClient()) {
             checkSameCluster(chain, client);
@@ -250,6 +281,7 @@ public final class ConfigurationCommand {
                         "the change ends the credential of --client, which then cannot confirm the activation; expected another credential");
             }
             Duration timeout = clientOptions.getTimeout(ClientOptions.DEFAULT.timeout());
+            try {
             if (activation.hasNewcomers()) {
                 activation.announce(client, timeout);
                 // The newcomers join with this file.
@@ -260,9 +292,34 @@ public final class ConfigurationCommand {
             if (waitsForNewcomers || !activation.hasNewcomers()) {
                 activation.activate(client, timeout);
             }
+            } catch (TimeoutException | UnavailableException e) {
+                saveForRecovery(genesis, chain, activation, client);
+                throw e;
+            }
             chain = chain.extendAll(client.getConfigurations().getSuccessors());
         }
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
+        if (!waitsForNewcomers && activation.hasNewcomers()) {
+            printWarning("keep every signing key of epoch " + (epoch - 1) + " until 'submit --wait' has succeeded");
+        }
+    }
+
+    /**
+     * A signature is final, so the recovery of a stopped shard must follow the successor. A node submits what it finds in configurations.json
+     * without the checks of {@link Activation}, so a successor that needs them is saved only on request.
+     */
+    private void saveForRecovery(GenesisOption genesis, ConfigurationChain chain, Activation activation, AuditLogClient client)
+            throws IOException {
+        if (StatusCommand.fetchShards(client).stream().allMatch(ShardStatus::available)) {
+            return;
+        }
+        if (activation.removesMembers()) {
+            printWarning("a shard is stopped; before a disaster recovery of it, repeat this command with --save-only");
+        } else {
+            GenesisFile.writeSuccessors(genesis.getFile(), chain);
+            printWarning("a shard is stopped; saved epoch " + chain.getEpoch()
+                    + " in configurations.json, so that a disaster recovery can follow it. Keep the old signing keys");
+        }
     }
 
     private SuccessorVotes collectVotes(VoteOptions options, Phase phase, List<Path> files)
@@ -298,6 +355,17 @@ public final class ConfigurationCommand {
             printWarning(
                     "members " + replaced
                             + " count as lost disks until their new nodes have caught up; with --add-member and --remove-member, a newcomer catches up first");
+        }
+        String keyProblem = SuccessorCheck.findRetiredKeyProblem(chain, successor);
+        if (keyProblem != null) {
+            printWarning(keyProblem);
+        }
+        for (RecoveryPoint point : successor.extension().recoveryPoints()) {
+            MemberSet newcomers = new VoterChange(chain.getConfiguration(point.block().epoch()), successor).getJoining();
+            if (!newcomers.isEmpty()) {
+                printWarning("members " + newcomers + " join after the recovery point of shard " + point.shard()
+                        + ", which takes no append until their nodes have caught up");
+            }
         }
         changes.forEach(this::printLine);
         printLine("epoch " + successor.epoch() + ", hash " + successor.computeHash());

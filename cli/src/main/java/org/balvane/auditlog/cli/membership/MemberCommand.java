@@ -1,5 +1,10 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.ledger.LedgerState;
+import java.nio.file.FileSystemException;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -145,7 +150,7 @@ public final class MemberCommand {
             throws IOException {
         ConfigurationChain chain = genesis.readChain();
         ClientId client = member.findClient(chain.getNewest(), number);
-        if (chain.getNewest().revokedClients().contains(client)) {
+        if (chain.getNewest().revokedClients().contains(client) || isRevokedInOwnLog(member.getDirectory(), chain, client)) {
             throw new FormatException(
                     "client " + number + " of member " + client.member() + " is revoked; choose another number");
         }
@@ -167,11 +172,33 @@ public final class MemberCommand {
             printWarning("the credential ends with the rotation of the admin key of epoch " + chain.getEpoch()
                     + ". If that rotation is active already, run 'configuration fetch' and issue it again");
         }
+        PublicKey adminKey = chain.getNewest().members().get(client.member()).adminKey();
+        if (IntStream.range(0, chain.getEpoch())
+                .mapToObj(epoch -> chain.getConfiguration(epoch).members())
+                .anyMatch(members -> client.member() < members.size() && !members.get(client.member()).adminKey().equals(adminKey))) {
+            printWarning("member " + client.member() + " has had another admin key, and a number that was revoked under it stays revoked;"
+                    + " if the nodes refuse this client, issue another number");
+        }
         if (!member.getDirectory().hasCompleteClientRecords()) {
             printWarning(
                     "an earlier release created this directory, and 0.2.0 recorded no client numbers; make sure that it did not issue "
                             + number);
         }
+    }
+
+    /** A revocation outlasts the admin key and the member that signed it. Only a directory that also holds a node's data can show one. */
+    private static boolean isRevokedInOwnLog(MemberDirectory directory, ConfigurationChain chain, ClientId client) throws IOException {
+        for (int shard = 0; shard < chain.getNewest().shardCount(); shard++) {
+            try {
+                Snapshot snapshot = DataDirectory.open(directory.readDataDirectory(shard)).readSealedEnd();
+                if (snapshot != null && LedgerState.restore(chain, shard, snapshot).isRevokedByMember(client)) {
+                    return true;
+                }
+            } catch (FileSystemException | FormatException | VerificationException _) {
+                // The nodes refuse a revoked client anyway.
+            }
+        }
+        return false;
     }
 
     /** Finds a valid credential of {@code client} in the member's directory, even if its issue was never recorded. */

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ConfigurationChain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -40,6 +42,16 @@ public final class MemberOption {
                 .findFirst()
                 .orElseThrow(() -> new FormatException(
                         directory + " holds the admin key of no member in epoch " + configuration.epoch()));
+    }
+
+    /** Returns the newest configuration or, if that removes this member and so may still be pending, the one before. */
+    Configuration findOwnConfiguration(ConfigurationChain chain) throws IOException {
+        Set<PublicKey> keys = getDirectory().readAdminKeys().keySet();
+        Configuration previous = chain.getConfiguration(Math.max(0, chain.getEpoch() - 1));
+        MemberSet leaving = previous.getVoters().subtract(chain.getNewest().getVoters());
+        return leaving.filter(member -> keys.contains(previous.members().get(member).adminKey())).isEmpty()
+                ? chain.getNewest()
+                : previous;
     }
 
     /** {@code number} is the value of {@code --number}. */

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.node.LostBranch;
+import org.balvane.auditlog.storage.LostBranchFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,7 +117,7 @@ public final class RecoveryCommand {
                             names = "--reports",
                             paramLabel = "DIRECTORY",
                             description =
-                                    "Holds the reports of the proposal. A node that lost its disk starts from them.")
+                                    "Holds the reports of the proposal. A node whose log ends before the recovery point continues from them.")
                     @Nullable
                     Path reportDirectory,
             @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of 'configuration sign'.")
@@ -129,14 +133,31 @@ public final class RecoveryCommand {
             throw new FormatException("epoch " + epoch + " does not restart shard " + settings.shard()
                     + ", or is not the newest; start the node as after a lost disk");
         }
-        checkSigningKeys(node, List.of(chain.getConfiguration(epoch - 1), order.configuration()));
-        SurvivingLog own = readOwnLog(node, chain);
-        SurvivingLog start = own == null ? readPointLog(reportDirectory, chain, point) : own;
+        SurvivingLog stored = readOwnLog(node, chain);
+        boolean isLost = stored != null && isOnLostBranch(stored.snapshot().header(), chain, point);
+        SurvivingLog own = isLost ? null : stored;
+        SurvivingLog reported = own == null || point.block().isAfter(own.getTip())
+                ? findPointLog(reportDirectory, chain, point)
+                : null;
+        SurvivingLog start = reported != null ? reported : own;
+        String expectedReport = "--reports with a report of shard " + point.shard() + " that reaches height "
+                + point.block().height() + " of term " + point.block().term();
+        if (start == null) {
+            throw new FormatException("this node has no log" + (isLost ? " that the recovery keeps" : "") + ", so it needs " + expectedReport);
+        }
         checkOwnLog(start, point, epoch);
+        int startEpoch = LedgerState.restore(chain, settings.shard(), start.snapshot()).getConfigurations().getEpoch();
+        checkSigningKeys(node, chain, Math.max(startEpoch, point.block().epoch()));
+        if (point.block().isAfter(start.getTip())) {
+            printWarning("this copy ends before the recovery point, so the node waits for one that has it; expected " + expectedReport);
+        }
+        if (isLost) {
+            printWarning("this copy is on a branch that the recovery does not keep, so its end moves to lost-branches");
+            new LostBranchFiles(node.getDataDirectory()).startMove();
+        }
+        LostBranch.finishMove(node.getDataDirectory(), chain, settings.shard());
         try (LogStore store = openStore(node, chain)) {
-            if (own == null) {
-                start.installIn(store);
-            } else {
+            if (own != null) {
                 RangeSeries coded = LedgerState.restore(chain, settings.shard(), own.snapshot())
                         .getRanges()
                         .coded();
@@ -145,6 +166,9 @@ public final class RecoveryCommand {
                             "this copy lacks custody certificates; coding resumes only if another survivor has them");
                 }
             }
+            if (reported != null) {
+                reported.installIn(store);
+            }
         }
         GenesisFile.writeSuccessors(node.getGenesisFile(), chain);
         new RestartFiles(node.getDataDirectory()).writeOrder(order);
@@ -152,17 +176,28 @@ public final class RecoveryCommand {
                 + point.block().height() + " once a quorum of such nodes runs; start this one");
     }
 
-    /** The old keys sign the block that ends their epoch. */
-    private static void checkSigningKeys(NodeOption node, List<Configuration> configurations) throws IOException {
+    /** A restart keeps no branch that an earlier recovery may have left, and none that has left the epoch of {@code point}. */
+    private static boolean isOnLostBranch(BlockHeader header, ConfigurationChain chain, RecoveryPoint point) {
+        int excludingEpoch = chain.findExcludingEpoch(header);
+        return excludingEpoch > 0
+                && (excludingEpoch < chain.getEpoch()
+                        || header.epoch() > point.block().epoch()
+                        || header.handover() == Handover.CONFIGURATION);
+    }
+
+    /** The keys of each epoch from {@code firstEpoch} on sign the block that ends it. */
+    private static void checkSigningKeys(NodeOption node, ConfigurationChain chain, int firstEpoch) throws IOException {
         NodeSettings settings = node.readSettings();
         Path directory = node.settingsFile.resolveSibling(settings.signingKeyDirectory());
         SigningKeys keys = new SigningKeys(directory);
         keys.reload();
-        for (Configuration configuration : configurations) {
+        for (int epoch = firstEpoch; epoch <= chain.getEpoch(); epoch++) {
+            Configuration configuration = chain.getConfiguration(epoch);
             if (configuration.isVoter(settings.member())
                     && !keys.contains(
                             configuration.members().get(settings.member()).signingKey())) {
-                throw new FormatException(directory + " lacks the key of epoch " + configuration.epoch());
+                throw new FormatException(directory + " lacks the key of epoch " + epoch
+ + ", with which a quorum must close that epoch; restore it, or start the node without this command");
             }
         }
     }
@@ -178,7 +213,7 @@ public final class RecoveryCommand {
         }
     }
 
-    private SurvivingLog readPointLog(@Nullable Path reportDirectory, ConfigurationChain chain, RecoveryPoint point)
+    private @Nullable SurvivingLog findPointLog(@Nullable Path reportDirectory, ConfigurationChain chain, RecoveryPoint point)
             throws IOException {
         try (Stream<Path> files = reportDirectory == null ? Stream.empty() : Files.list(reportDirectory)) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
@@ -194,9 +229,7 @@ public final class RecoveryCommand {
                 }
             }
         }
-        throw new FormatException("this node has no log, so it needs --reports with a report of shard " + point.shard()
-                + " that reaches height " + point.block().height() + " of term "
-                + point.block().term());
+        return null;
     }
 
     private static FragmentInventory readFragments(NodeOption node, ConfigurationChain chain, boolean verifiesContent)

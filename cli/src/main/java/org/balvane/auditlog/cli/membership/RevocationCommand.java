@@ -75,7 +75,7 @@ public final class RevocationCommand {
                     Path output)
             throws IOException {
         ConfigurationChain chain = genesis.readChain();
-        Configuration newest = chain.getNewest();
+        Configuration newest = member.findOwnConfiguration(chain);
         int number = member.findNumber(newest);
         if (Files.exists(output)) {
             throw new FileAlreadyExistsException(output.toString());

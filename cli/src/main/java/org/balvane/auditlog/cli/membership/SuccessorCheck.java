@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.jspecify.annotations.Nullable;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -12,7 +14,10 @@ final class SuccessorCheck {
     static void checkSuccessor(ConfigurationChain chain, Configuration successor) {
         String violation = chain.findSuccessorViolation(successor);
         if (violation != null) {
-            throw new FormatException(violation);
+            throw new FormatException(violation
+                    + (successor.epoch() > chain.getEpoch() + 1
+                            ? "; run 'configuration fetch', and put its configurations.json beside --genesis"
+                            : ""));
         }
         chain.checkCapacity(successor);
         Replacements.checkSuccessor(chain.getNewest(), successor).checkNewAuthorities(chain, successor);
@@ -38,5 +43,27 @@ final class SuccessorCheck {
                 || !Replacements.checkSuccessor(previous, successor).members().isEmpty()) {
             throw new FormatException("the recovery also changes the members; expected that in a later proposal");
         }
+    }
+
+    /**
+     * A restarted shard closes every epoch from that of its recovery point on, each with a quorum's keys of that epoch. Returns which of those
+     * keys the members may have deleted, or null.
+     */
+    static @Nullable String findRetiredKeyProblem(ConfigurationChain chain, Configuration successor) {
+        Configuration newest = chain.getNewest();
+        for (RecoveryPoint point : successor.extension().recoveryPoints()) {
+            for (int epoch = point.block().epoch(); epoch < newest.epoch(); epoch++) {
+                Configuration earlier = chain.getConfiguration(epoch);
+                MemberSet retired = earlier.getVoters().filter(member -> !newest.isVoter(member)
+                        || !earlier.members().get(member).signingKey().equals(newest.members().get(member).signingKey()));
+                int missingCount = earlier.getQuorum() - earlier.getVoters().subtract(retired).size();
+                if (missingCount > 0) {
+                    return "shard " + point.shard() + " restarts from epoch " + point.block().epoch() + ", so at least "
+                            + missingCount + " of members " + retired + " must run nodes with their signing keys of epoch "
+                            + epoch + ", which later epochs have retired";
+                }
+            }
+        }
+        return null;
     }
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.membership;
 
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -91,18 +92,32 @@ final class SuccessorSigner {
         Path lockFile = Files.createDirectories(recordDirectory).resolve("lock");
         try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = lock.lock()) {
-            Path signedFile = getRecordFile("");
-            if (Files.exists(signedFile) && !Files.readString(signedFile).equals(formatHash(successor))) {
-                throw new FormatException("this member already signed configuration " + Files.readString(signedFile)
-                        + " for epoch " + successor.epoch() + "; a second successor could fork the cluster");
+            String signedHash = readSignedHash();
+            if (signedHash != null && !signedHash.equals(formatHash(successor))) {
+                throw new FormatException("this member already signed configuration " + signedHash
+                        + " for epoch " + successor.epoch() + "; a second successor could fork the cluster."
+                        + " Finish that ceremony with 'configuration submit', and propose again after it");
             }
             update.writeRecord();
         }
         AtomicFiles.syncDirectory(memberDirectory);
     }
 
+    /** Only a missing record permits a signature; an unreadable one must not. */
+    private @Nullable String readSignedHash() throws IOException {
+        try {
+            return Files.readString(getRecordFile(""));
+        } catch (NoSuchFileException _) {
+            return null;
+        }
+    }
+
     private RoundState readState() throws IOException {
-        return Files.exists(getStateFile()) ? Json.read(getStateFile(), RoundState.class) : RoundState.INITIAL;
+        try {
+            return Json.read(getStateFile(), RoundState.class);
+        } catch (NoSuchFileException _) {
+            return RoundState.INITIAL;
+        }
     }
 
     private Path getStateFile() {

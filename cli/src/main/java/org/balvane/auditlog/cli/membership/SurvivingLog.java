@@ -93,7 +93,7 @@ record SurvivingLog(
                 : lockedBlocks.getLast().header();
     }
 
-    /** Durably continues {@code store} from this log's checkpoint. The store must have no later one. */
+    /** Durably continues {@code store}, which must end before this log's tip. It gets a gap if it lacks this log's checkpoint. */
     void installIn(LogStore store) {
         store.installSnapshot(snapshot, () -> {});
         lockedBlocks.forEach(block -> store.writeBlock(block, () -> {}));

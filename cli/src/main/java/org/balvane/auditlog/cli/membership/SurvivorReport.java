@@ -61,17 +61,18 @@ record SurvivorReport(int shard, @Nullable SurvivingLog log, FragmentInventory f
         }
     }
 
-    /** Returns the highest point that {@code reports}, which are of one shard, prove. */
+    /** Returns the highest point that {@code reports}, which are of one shard, prove. A branch that an earlier recovery may have lost does not count. */
     static RecoveryPoint selectPoint(List<SurvivorReport> reports, ConfigurationChain chain) {
         int shard = reports.getFirst().shard;
         List<SurvivingLog> logs = reports.stream()
                 .flatMap(report -> Stream.ofNullable(report.log))
+                .filter(log -> chain.isRetained(log.snapshot().header()))
                 .toList();
         Snapshot certified = logs.stream()
                 .map(SurvivingLog::snapshot)
-                .max(Comparator.comparingLong(snapshot -> snapshot.header().height()))
+                .max(Comparator.comparing(snapshot -> snapshot.header().computeId(), BlockId.ORDER))
                 .orElseThrow(() ->
-                        new FormatException("no report of shard " + shard + " has a checkpoint; import an archive"));
+                        new FormatException("no report of shard " + shard + " has a checkpoint" + (chain.findRecoveryEpoch(shard) == 0 ? "" : " that the earlier recoveries keep") + "; import an archive"));
         SurvivingLog highest = Collections.max(logs, Comparator.comparing(SurvivingLog::getTip, BlockId.ORDER));
         List<Hash> roots = Stream.concat(
                         Stream.of(certified.header()),

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.operations;
 
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -24,7 +27,6 @@ import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
-import org.balvane.auditlog.transport.tls.TrustStore;
 
 /** Checks the files that one node.toml names, without disturbing a node that runs on them. */
 final class NodeChecks {
@@ -122,17 +124,46 @@ final class NodeChecks {
         Path directory = file.resolveSibling(settings.signingKeyDirectory());
         SigningKeys keys = new SigningKeys(directory);
         keys.reload();
-        if (!keys.contains(getMember().signingKey())) {
-            throw new FormatException(directory + " lacks the signing key of member " + settings.member() + " in epoch "
-                    + chain.getEpoch() + "; after a key rotation, " + GenesisFile.SUCCESSORS_FILE_NAME
-                    + " must be beside the genesis file");
+        int activeEpoch = readActiveEpoch();
+        for (int epoch = chain.getEpoch(); epoch >= activeEpoch; epoch--) {
+            Configuration configuration = chain.getConfiguration(epoch);
+            if (isOwnEpoch(configuration) && !keys.contains(configuration.members().get(settings.member()).signingKey())) {
+                throw new FormatException(directory + " lacks the signing key of member " + settings.member() + " in epoch "
+                        + epoch
+                        + (epoch == chain.getEpoch()
+                                ? "; after a key rotation, " + GenesisFile.SUCCESSORS_FILE_NAME + " must be beside the genesis file"
+                                : "; the node needs it until its shard has activated epoch " + (epoch + 1)));
+            }
         }
-        return directory + " has the key of epoch " + chain.getEpoch();
+        return directory
+                + (activeEpoch == chain.getEpoch()
+                        ? " has the key of epoch " + activeEpoch
+                        : " has the keys of epochs " + activeEpoch + " to " + chain.getEpoch() + "; keep them all");
+    }
+
+    /** Returns whether the node's member votes in {@code configuration}, and not a predecessor under its number. */
+    private boolean isOwnEpoch(Configuration configuration) {
+        return configuration.isVoter(settings.member())
+                && !getMember().isReplacementOf(configuration.members().get(settings.member()));
+    }
+
+    /** Returns the epoch that the data directory has activated. A node without a log catches up to the newest before it signs. */
+    private int readActiveEpoch() throws IOException {
+        Path directory = file.resolveSibling(settings.dataDirectory());
+        try {
+            return SegmentFiles.isDataDirectory(directory)
+                    ? Math.min(chain.getEpoch(), DataDirectory.open(directory).readSuccessors().getLastEpoch())
+                    : chain.getEpoch();
+        } catch (FileSystemException | FormatException _) {
+            // The check of the data names the cause.
+            return chain.getEpoch();
+        }
     }
 
     private String checkCertificate() throws IOException, CertificateException {
         Credentials credentials = Credentials.read(file.resolveSibling(settings.tlsFile()));
-        Identity identity = new TrustStore(chain.getNewest()).authenticate(credentials.certificate());
+        Identity identity = new EpochTrust(chain.getConfiguration(readActiveEpoch()), chain.getNewest(), List.of())
+                .authenticate(credentials.certificate());
         Identity expected = new Identity.Node(settings.member(), settings.shard());
         if (!identity.equals(expected)) {
             throw new CertificateException("the certificate belongs to " + identity + "; expected " + expected);

@@ -1,5 +1,14 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.LogSpan;
+import org.balvane.auditlog.format.FormatException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.balvane.auditlog.format.ConfigurationExtension;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
 
@@ -301,12 +310,108 @@ class MemberCommandsTest {
                 .contains("expected another credential");
     }
 
+    @Test
+    void checkNeedsTheOldSigningKeyUntilTheNodeHasActivatedTheRotation() throws Exception {
+        runMemberCommand(0, "join", "--new-cluster");
+        Path oldKey;
+        try (Stream<Path> keys = Files.list(home.resolve("signing-keys"))) {
+            oldKey = keys.findFirst().orElseThrow();
+        }
+        runMemberCommand(0, "rotate");
+        Path current = writeChain(Descriptors.readMember(home.resolve("descriptor.json")));
+        GenesisFile.writeSuccessors(home.resolve("genesis.json"), GenesisFile.read(current));
+
+        Files.delete(oldKey);
+
+        assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml")))
+                .contains("needs it until its shard has activated epoch 1");
+    }
+
+    @Test
+    void unreadableRecordOfASignatureBlocksAnother() throws Exception {
+        Path record = Files.createDirectory(home.resolve(SuccessorSigner.RECORD_DIRECTORY_NAME))
+                .resolve(GenesisFile.read(genesis).getNewestHash().toString());
+        Files.createSymbolicLink(record, record);
+        Path proposal = directory.resolve("p.json");
+        String output = runCommand(0, "configuration", "propose", "--genesis", genesis, "--revoke=0:5", "--output", proposal);
+        Path endorsed = directory.resolve("endorsed.json");
+
+        runCommand(
+                2,
+                List.of("configuration", "endorse", "--genesis", genesis, "--directory", home, "--output", endorsed),
+                List.of("--hash", output.substring(output.lastIndexOf(' ')).strip(), proposal));
+
+        assertThat(endorsed).doesNotExist();
+    }
+
+    @Test
+    void leavingMemberKeepsItsCredentialsAndCanRevokeThem() throws Exception {
+        runMemberCommand(0, "join");
+        issueClient(0, "ward");
+        ConfigurationChain chain = GenesisFile.read(genesis);
+        GenesisFile.writeSuccessors(
+                genesis,
+                extendChain(chain, ProposedChanges.ofMembers(List.of(createMember(4)), List.of(0)).createSuccessor(chain)));
+
+        assertThat(ClientConfig.read(directory.resolve("ward/client.toml")).getHomeMember()).isZero();
+        runCommand(0, "revocation", "sign", "--genesis", genesis, "--directory", home, "--number=5", "--output", directory.resolve("r.json"));
+    }
+
+    @Test
+    void recoveryFromBeforeARotationNamesTheRetiredKeysThatItNeeds() throws Exception {
+        ConfigurationChain chain = GenesisFile.read(genesis);
+        Configuration recovery = chain.getNewest()
+                .withExtension(ConfigurationExtension.EMPTY.withRecoveryPoints(List.of(
+                        new RecoveryPoint(0, new BlockId(0, 1, 1, Hash.ZERO), 0, List.of(Hash.ZERO), List.of()))));
+        for (int member = 0; member < 2; member++) {
+            assertThat(SuccessorCheck.findRetiredKeyProblem(chain, recovery)).isNull();
+            List<Member> members = new ArrayList<>(chain.getNewest().members());
+            Member old = members.get(member);
+            members.set(member, new Member(old.name(), old.adminKey(), Ed25519.generate().getPublicKey(), old.tlsAuthority(), old.addresses()));
+            chain = extendChain(chain, new Configuration(member + 1, chain.getNewestHash(), 1, members, List.of(), List.of()));
+        }
+
+        assertThat(SuccessorCheck.findRetiredKeyProblem(chain, recovery)).contains("at least 1 of members [0, 1]", "keys of epoch 0");
+    }
+
+    @Test
+    @ExpectedFailure(message = "a replacement at other addresses")
+    void proposeRefusesAnImmediateReplacementThatAnAdditionAndARemovalCanMake() throws Exception {
+        ConfigurationChain chain = GenesisFile.read(genesis);
+        List<Member> members = new ArrayList<>(chain.getNewest().members());
+        members.set(3, Descriptors.readMember(createMember(4)));
+        Configuration successor = new Configuration(1, chain.getNewestHash(), 1, members, List.of(), List.of());
+
+        assertThatThrownBy(() -> SuccessorCheck.checkSuccessor(chain, successor), "a replacement at other addresses")
+                .isInstanceOf(FormatException.class);
+    }
+
+    @Test
+    @ExpectedFailure(message = "rotates the signing keys")
+    void lostRangeCanBeRecordedWithoutNewKeys() throws Exception {
+        ConfigurationChain chain = GenesisFile.read(genesis);
+        RecoveryPoint point = new RecoveryPoint(
+                0, new BlockId(0, 1, 1, Hash.ZERO), 1, List.of(Hash.ZERO), List.of(new LogSpan(1, 1, 0, 1)));
+
+        SuccessorCheck.checkSuccessor(
+                chain,
+                new Configuration(1, chain.getNewestHash(), 1, chain.getNewest().members(), List.of(), List.of())
+                        .withExtension(ConfigurationExtension.EMPTY.withRecoveryPoints(List.of(point))));
+    }
+
     /** Returns a second genesis file, whose epoch 1 has {@code changed} as member 0. */
     private Path writeChain(Member changed) throws Exception {
         ConfigurationChain chain = GenesisFile.read(genesis);
         List<Member> members = new ArrayList<>(chain.getNewest().members());
         members.set(0, changed);
         Configuration successor = new Configuration(1, chain.getNewestHash(), 1, members, List.of(), List.of());
+        Path file = Files.copy(
+                genesis, Files.createDirectory(directory.resolve("current")).resolve("genesis.json"));
+        GenesisFile.writeSuccessors(file, extendChain(chain, successor));
+        return file;
+    }
+
+    private ConfigurationChain extendChain(ConfigurationChain chain, Configuration successor) throws Exception {
         Map<Integer, Signature> signatures = new HashMap<>();
         for (int member = 1; member < 4; member++) {
             signatures.put(
@@ -315,11 +420,7 @@ class MemberCommandsTest {
                             .readAdminKey()
                             .sign(successor.getSignedMessage()));
         }
-        Path file = Files.copy(
-                genesis, Files.createDirectory(directory.resolve("current")).resolve("genesis.json"));
-        GenesisFile.writeSuccessors(
-                file, chain.extendAll(List.of(new SignedConfiguration(successor, MemberSignatures.of(signatures)))));
-        return file;
+        return chain.extend(new SignedConfiguration(successor, MemberSignatures.of(signatures)));
     }
 
     private String proposeDescriptor(int expectedExitCode, Path genesisFile) {

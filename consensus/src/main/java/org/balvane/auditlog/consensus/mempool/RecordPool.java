@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import java.util.function.BiPredicate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -85,8 +86,11 @@ public final class RecordPool {
     private final Map<Slot, ControlRecord> records = new TreeMap<>(Slot.ORDER);
     private final Map<Integer, AnchorQueue> anchorsByShard = new TreeMap<>();
     private final UpgradeVoter upgradeVoter;
+    private final BiPredicate<LedgerState, ControlRecord> isWithheld;
 
-    public RecordPool(Context context, BlockTree tree, VoteJournal votes, InclusionTimers timers) {
+    /** {@code isWithheld} selects the valid records that this node neither proposes nor expects after a state. */
+    public RecordPool(Context context, BlockTree tree, VoteJournal votes, InclusionTimers timers, BiPredicate<LedgerState, ControlRecord> isWithheld) {
+        this.isWithheld = isWithheld;
         this.context = context;
         this.tree = tree;
         this.votes = votes;
@@ -122,8 +126,12 @@ public final class RecordPool {
     public List<ControlRecord> select(LedgerState parent) {
         Stream<Anchor> anchors = anchorsByShard.values().stream().map(queue -> queue.release(context.getTimeMillis()));
         return Stream.concat(records.values().stream(), anchors)
-                .filter(parent::isAdmissible)
+                .filter(record -> parent.isAdmissible(record) && !isWithheld.test(parent, record))
                 .toList();
+    }
+
+    public void tick() {
+        upgradeVoter.tick();
     }
 
     public void onCheckpoint() {
@@ -167,7 +175,7 @@ public final class RecordPool {
 
     private boolean isNew(ControlRecord record) {
         Slot slot = Slot.of(record, tree.getRoot());
-        return slot != null && !records.containsKey(slot);
+        return slot != null && !records.containsKey(slot) && !isWithheld.test(tree.getRoot(), record);
     }
 
     private void add(ControlRecord record) {

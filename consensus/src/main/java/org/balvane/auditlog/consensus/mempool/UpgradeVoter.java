@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -29,6 +30,16 @@ final class UpgradeVoter {
         UpgradeTally current = tally;
         if (current != null) {
             context.verify(sender, () -> current.addOffer(sender, offer, getWindow()));
+        }
+    }
+
+    /** Tells the peers at once of a withdrawn consent, which they would otherwise count until the last offer is old. */
+    void tick() {
+        LedgerUpgrade offer = sentOffer;
+        if (offer != null && context.config.upgradeConsent().get().version() < offer.version()) {
+            tally = null;
+            sentOffer = null;
+            context.broadcast(new RecordOffer(new LedgerUpgrade(offer.epoch(), offer.version() - 1, MemberSignatures.EMPTY)));
         }
     }
 

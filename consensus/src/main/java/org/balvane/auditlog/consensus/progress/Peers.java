@@ -93,6 +93,11 @@ public final class Peers implements PeerClaims {
         return select(peer -> peer.newestHeld != null && !block.isAfter(peer.newestHeld));
     }
 
+    /** Returns the peers whose last claim was to hold {@code block} itself. */
+    public MemberSet selectNewestHolders(BlockId block) {
+        return select(peer -> block.equals(peer.newestHeld));
+    }
+
     public MemberSet select(Predicate<Peer> predicate) {
         return context.getOtherVoters().filter(member -> predicate.test(peers.get(member)));
     }

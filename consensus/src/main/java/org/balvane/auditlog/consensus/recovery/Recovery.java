@@ -43,6 +43,7 @@ public final class Recovery {
     private final TermKeeper terms;
     private final PrepareVoter prepareVoter;
     private final StatusExchange status;
+    private final BranchSelector branches;
     private final RecoveryLocks locks;
 
     /** The highest block that the disk held or named at start. A vote above it shows that the disk lost data. */
@@ -72,7 +73,9 @@ public final class Recovery {
             HealthClock health,
             TermKeeper terms,
             PrepareVoter prepareVoter,
-            StatusExchange status) {
+            StatusExchange status,
+            BranchSelector branches) {
+        this.branches = branches;
         this.context = context;
         this.timeouts = timeouts;
         this.peers = peers;
@@ -196,6 +199,7 @@ public final class Recovery {
                 && (answered.equals(context.getOtherVoters())
                         || now - quorumMillis >= timeouts.getRetransmissionMillis())
                 && isCaughtUp()
+                && branches.isLockCurrent()
                 && !mayHaveVotedInLaterEpoch()) {
             votes.trustBlankDisk();
             votes.allowWrites();

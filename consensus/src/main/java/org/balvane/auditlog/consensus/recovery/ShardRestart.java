@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.recovery;
 
+import org.balvane.auditlog.format.MemberSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -25,15 +26,13 @@ import org.jspecify.annotations.Nullable;
  * point. Ordinary consensus then logs the order, which ends the epoch.
  */
 public final class ShardRestart {
-    /** Far more terms than the lost disks can have seen, so that no certificate of theirs outranks a new one, and no leader repeats a term. */
-    private static final long TERM_GAP = 1 << 20;
-
     private final Context context;
     private final Timeouts timeouts;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final TermKeeper terms;
     private final Recovery recovery;
+    private final BranchSelector branches;
     private final Consumer<ControlRecord> publisher;
 
     /** Each member's newest vote for the point or a later root. An election needs a prepare certificate, which an archive lacks and a survivor can withhold. */
@@ -49,6 +48,7 @@ public final class ShardRestart {
             VoteJournal votes,
             TermKeeper terms,
             Recovery recovery,
+            BranchSelector branches,
             Consumer<ControlRecord> publisher) {
         this.context = context;
         this.timeouts = timeouts;
@@ -56,11 +56,13 @@ public final class ShardRestart {
         this.votes = votes;
         this.terms = terms;
         this.recovery = recovery;
+        this.branches = branches;
         this.publisher = publisher;
     }
 
     public void setOrder(SignedConfiguration newOrder) {
         order = newOrder;
+        branches.recordOrder();
     }
 
     /** A receipt of this time would be beyond the recovery point, so the node takes no append. */
@@ -82,11 +84,12 @@ public final class ShardRestart {
         }
         if (!hasReached(point.block())) {
             certifyBase(point.block());
-        } else if (recovery.hasHeardQuorum()) {
+        } else if (recovery.hasHeardQuorum() && branches.isLockCurrent()) {
             // Once the shard has left this epoch, no quorum answers from it, so an old order has no effect.
-            terms.enterWithoutProof(point.block().term() + TERM_GAP);
+            terms.enterWithoutProof(branches.getConfigurations().computeRestartTerm(point.shard(), order.configuration().epoch()));
             votes.trustBlankDisk();
             votes.allowWrites();
+            supportRoot();
         }
         if (context.isRecovered()
                 && context.getEpoch() + 1 == order.configuration().epoch()) {
@@ -126,6 +129,21 @@ public final class ShardRestart {
         });
         if (signatures.size() >= context.getQuorum()) {
             votes.raiseLock(new PrepareCertificate(base, MemberSignatures.of(signatures)));
+        }
+    }
+
+    /** A peer that reaches a survivor's checkpoint after the others still needs their votes for a lock on it. */
+    private void supportRoot() {
+        Signer signer = context.findSigner(context.getCommittee().configuration());
+        BlockId root = tree.getRoot().getId();
+        MemberSet requesters = context.getOtherVoters()
+                .filter(member -> baseVotes.containsKey(member) && baseVotes.get(member).block().equals(root));
+        if (signer != null
+                && !requesters.isEmpty()
+                && !branches.getConfigurations().isRetained(tree.getRoot().getHeader())
+                && context.getTimeMillis() - sentMillis >= timeouts.getRetransmissionMillis()) {
+            sentMillis = context.getTimeMillis();
+            context.send(requesters, new Prepare(root, signer.sign(root.getPrepareMessage(context.getOrigin()))));
         }
     }
 }

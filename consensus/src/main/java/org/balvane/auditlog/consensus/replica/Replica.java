@@ -1,5 +1,7 @@
 package org.balvane.auditlog.consensus.replica;
 
+import org.balvane.auditlog.consensus.recovery.MarginGuard;
+import org.balvane.auditlog.consensus.recovery.BranchSelector;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -203,6 +205,8 @@ public final class Replica {
     private final FreshnessCheck freshness;
     private final Learner learner;
     private final ShardRestart restart;
+    private final BranchSelector branches;
+    private final MarginGuard margin;
     private @Nullable StoredState unloaded;
 
     @SuppressWarnings("NullAway") // The two method references are only called after construction.
@@ -227,7 +231,9 @@ public final class Replica {
         timeouts = new Timeouts(context, estimator, uplink);
         loadMeter = new LoadMeter(context, estimator, uplink, tree, votes, health, timeouts);
         inclusion = new InclusionTimers(context, tree, votes, health, timeouts, loadMeter);
-        records = new RecordPool(context, tree, votes, inclusion);
+        branches = new BranchSelector(context, tree, votes, head);
+        margin = new MarginGuard(context, peers, tree, branches);
+        records = new RecordPool(context, tree, votes, inclusion, margin::isRecordWithheld);
         convictions = new Convictions(context, tree, votes, records::publish);
         evidenceSync = new EvidenceSync(context, peers, votes, convictions);
         equivocations = new EquivocationDetector(context, tree, convictions, timeouts::getRetransmissionMillis);
@@ -235,7 +241,7 @@ public final class Replica {
         headers = new HeaderRegistry(context, convictions, equivocations);
         server = new BlockServer(context, peers, tree, headers, uplink::hasRoom, timeouts::getTransferMillis);
         status = new StatusExchange(context, timeouts, peers, tree, votes, head, server);
-        validator = new BlockValidator(context, tree);
+        validator = new BlockValidator(context, tree, margin::isBlockWithheld);
         BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
         CodeRatePolicy codeRate = new CodeRatePolicy(context, progress, estimator, uplink);
         relayBudget = new RelayBudget(context, estimator, uplink);
@@ -265,7 +271,7 @@ public final class Replica {
                 new EarlyBlocks(context, votes, receiver));
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
         stragglers = new StragglerDetector(context, peers, progress, estimator, tree, votes, head, committer, timeouts);
-        stateSync = new StateSync(context, peers, estimator, tree, votes, head, committer, dissemination::isReceiving);
+        stateSync = new StateSync(context, peers, estimator, tree, votes, head, committer, dissemination::isReceiving, branches::admitSnapshot);
 
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
         prepareVoter = new PrepareVoter(
@@ -279,7 +285,7 @@ public final class Replica {
         checkpointVoter = new CheckpointVoter(
                 context, tree, head, checkpointTally, escrowTally, () -> progress.getPeers(PeerState.CURRENT));
         terms = new TermKeeper(context, peers, tree, votes, head, status::probe, this::onTermChange);
-        recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status);
+        recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status, branches);
         lottery = new CandidateLottery(context, tree, votes, head, convictions, timeouts);
         elector = new Elector(
                 context,
@@ -356,7 +362,7 @@ public final class Replica {
                 commitVoter,
                 checkpointVoter,
                 checkpointTally);
-        restart = new ShardRestart(context, timeouts, tree, votes, terms, recovery, records::publish);
+        restart = new ShardRestart(context, timeouts, tree, votes, terms, recovery, branches, records::publish);
         learner = new Learner(context, timeouts, progress, tree);
         freshness = new FreshnessCheck(context, timeouts, tree, votes);
     }
@@ -509,7 +515,12 @@ public final class Replica {
         context.finishEvent();
     }
 
-    /** Restarts the shard from the recovery point of {@code order}, which the caller has verified. Only the operator may cause this. */
+    /** Tells the replica of signed configurations that the caller has verified, for their recovery points. It may precede {@link #start}. */
+    public void addConfigurations(ConfigurationChain configurations) {
+        branches.addConfigurations(configurations);
+    }
+
+    /** Restarts the shard from the recovery point of {@code order}, which {@link #addConfigurations} has supplied. Only the operator may cause this. */
     public void restartShard(SignedConfiguration order) {
         restart.setOrder(order);
     }
@@ -614,19 +625,38 @@ public final class Replica {
             case Escalation escalation -> censorship.onEscalation(sender, escalation);
             case RecordOffer offer -> acceptRecord(sender, offer.record());
             case HeaderOffer offer -> headers.compare(sender, offer.header());
-            case Status peerStatus -> status.onStatus(sender, peerStatus);
+            case Status peerStatus -> {
+                branches.recordStatus(sender, peerStatus);
+                status.onStatus(sender, peerStatus);
+            }
             case Suspicion suspicion -> terms.onSuspicion(sender, suspicion);
-            case TermAnnouncement announcement -> terms.onProof(sender, announcement.proof());
+            case TermAnnouncement announcement -> {
+                if (branches.admitProof(sender, announcement.proof())) {
+                    terms.onProof(sender, announcement.proof());
+                }
+            }
             case LotteryTicket ticket -> lottery.onTicket(sender, ticket);
             case Ballot ballot -> elector.onBallot(sender, ballot);
             case RecoveryRequest request -> recovery.onRequest(sender, request);
-            case RecoveryReply reply -> recovery.onReply(sender, reply);
+            case RecoveryReply reply -> {
+                branches.recordStatus(sender, reply.status());
+                if (branches.admitCheckpoint(sender, reply.checkpoint()) && branches.admitProof(sender, reply.proof())) {
+                    recovery.onReply(sender, reply);
+                }
+            }
             case LockReply reply -> freshness.onReply(sender, reply);
             case HeaderReply reply -> {
                 stateSync.onHeaderReply(sender, reply);
                 reply.headers().forEach(header -> receiver.acceptHeader(sender, header));
             }
-            case RangeMessage ranged -> stateSync.onRange(sender, ranged);
+            case RangeMessage ranged -> {
+                if (branches.admitRange(sender, ranged.range())) {
+                    stateSync.onRange(sender, ranged);
+                } else {
+                    // If the shard has kept these blocks, a snapshot gets past them.
+                    stateSync.onHistoryMissing(sender, new HistoryMissing(ranged.range().getHeaders().getFirst().height()));
+                }
+            }
             case PayloadReply reply -> {
                 stateSync.onPayloadReply(sender, reply);
                 receiver.onPayload(sender, reply.header(), reply.payload());
@@ -644,6 +674,9 @@ public final class Replica {
         if (record instanceof Evidence evidence) {
             convictions.accept(sender, evidence);
             return false;
+        }
+        if (margin.acceptSuccessor(sender, record)) {
+            return true;
         }
         boolean isAccepted = records.accept(sender, record);
         if (isAccepted && record instanceof Report report) {
@@ -666,6 +699,7 @@ public final class Replica {
         checkpointVoter.advance();
         committer.advance();
         recovery.advance();
+        branches.advance();
         lottery.advance();
         elector.advance();
         pacemaker.advance();
@@ -695,6 +729,7 @@ public final class Replica {
         uplink.tick();
         lagging.update(progress.classify(tree.getRootHeight()) != PeerState.CURRENT);
         learner.tick();
+        records.tick();
         restart.tick();
         boolean wasLosingVotes = isLosingVotes();
         voteParity.tick(prepareVoter.getHighestVoted());
@@ -779,6 +814,7 @@ public final class Replica {
 
     private void activateConfigurations() {
         ConfigurationChain configurations = tree.getRoot().getConfigurations();
+        branches.addConfigurations(configurations);
         context.setCommittee(configurations.getCommittee(context.config.shard()));
         context.listener.onConfigurations(configurations);
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.safety;
 
+import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,9 +26,12 @@ public final class BlockValidator {
 
     private final Context context;
     private final BlockTree tree;
+    private final BiPredicate<LedgerState, Block> isWithheld;
     private @Nullable BlockId newestInvalidBlock;
 
-    public BlockValidator(Context context, BlockTree tree) {
+    /** {@code isWithheld} selects, by its parent, a block that gets no vote from this node until an honest one has endorsed it. */
+    public BlockValidator(Context context, BlockTree tree, BiPredicate<LedgerState, Block> isWithheld) {
+        this.isWithheld = isWithheld;
         this.context = context;
         this.tree = tree;
     }
@@ -37,7 +41,7 @@ public final class BlockValidator {
             Block block = pending.block;
             if (block != null && isWaiting(pending) && !tree.isFrozen()) {
                 LedgerState parent = tree.findState(BlockKey.ofParent(block.header()));
-                if (parent != null) {
+                if (parent != null && (pending.endorsed || !isWithheld.test(parent, block))) {
                     validateRun(pending.endorsed ? findRun(pending) : List.of(pending), parent);
                 }
             }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import java.util.function.Predicate;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
@@ -28,6 +29,7 @@ final class SnapshotSync {
     private final CertifiedHead head;
     private final Committer committer;
     private final BacklogMonitor backlog;
+    private final Predicate<LedgerState> admitSnapshot;
 
     /** The peers that have refused a block since the root reached {@link #refusedRootHeight}. */
     private MemberSet refusingPeers = MemberSet.EMPTY;
@@ -42,7 +44,9 @@ final class SnapshotSync {
             BlockTree tree,
             CertifiedHead head,
             Committer committer,
-            BacklogMonitor backlog) {
+            BacklogMonitor backlog,
+            Predicate<LedgerState> admitSnapshot) {
+        this.admitSnapshot = admitSnapshot;
         this.context = context;
         this.peers = peers;
         this.scheduler = scheduler;
@@ -126,7 +130,7 @@ final class SnapshotSync {
         if (isStored(snapshot.header().computeId())) {
             // Installing would drop the blocks, and this node may be one of the few that hold them.
             head.accept(snapshot.certified());
-        } else {
+        } else if (admitSnapshot.test(state)) {
             tree.installSnapshot(snapshot, () -> committer.moveRoot(List.of(), snapshot.certified(), state));
         }
     }

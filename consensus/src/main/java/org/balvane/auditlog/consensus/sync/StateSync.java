@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +43,7 @@ public final class StateSync {
     private final BlockSync blocks;
     private final Alarm alarm;
 
-    /** {@code isReceiving} tells whether dissemination may still deliver a block's payload. */
+    /** {@code isReceiving} tells whether dissemination may still deliver a block's payload, and {@code admitSnapshot} whether the log may skip to a verified state. */
     public StateSync(
             Context context,
             Peers peers,
@@ -51,13 +52,14 @@ public final class StateSync {
             VoteJournal votes,
             CertifiedHead head,
             Committer committer,
-            Predicate<PendingBlock> isReceiving) {
+            Predicate<PendingBlock> isReceiving,
+            Predicate<LedgerState> admitSnapshot) {
         this.context = context;
         this.votes = votes;
         view = new PeerView(context, peers, estimator);
         scheduler = new RequestScheduler<>(Limits.MAX_MEMBER_COUNT, view, context.random);
         backlog = new BacklogMonitor(context, view, tree, head);
-        snapshots = new SnapshotSync(context, view, scheduler, tree, head, committer, backlog);
+        snapshots = new SnapshotSync(context, view, scheduler, tree, head, committer, backlog, admitSnapshot);
         ranges = new RangeSync(context, view, scheduler, tree, head, committer);
         blocks = new BlockSync(context, view, scheduler, tree, votes, ranges, isReceiving);
         alarm = new Alarm(context);

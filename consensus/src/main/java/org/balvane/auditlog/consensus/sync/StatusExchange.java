@@ -79,7 +79,9 @@ public final class StatusExchange {
             return;
         }
         CertifiedHeader newest = head.get();
-        if (newest != null && status.certifiedHeight() < head.getHeight()) {
+        // A peer on a branch that a disaster recovery has lost may claim any height.
+        int recoveryEpoch = tree.getRoot().getConfigurations().findRecoveryEpoch(context.config.shard());
+        if (newest != null && (status.certifiedHeight() < head.getHeight() || status.epoch() < recoveryEpoch)) {
             CertifiedRange recent = status.certifiedHeight() < tree.getRootHeight()
                     ? server.findRecentRange(status.committedHeight() + 1)
                     : null;

@@ -124,7 +124,9 @@ final class BlockTransfer {
     /** Appends the blocks up to the last one that has a checkpoint, or all if none has. */
     private void appendBatch(long firstHeight, HistoryMessage.Blocks batch) throws IOException, VerificationException {
         NavigableMap<Long, CertifiedHeader> checkpoints = new TreeMap<>();
-        batch.checkpoints()
+        // A checkpoint beyond a recovery point may be of a lost branch, so only a later one ends the run.
+        batch.checkpoints().stream()
+                .filter(certified -> configurations.isRetained(certified.header()))
                 .forEach(certified -> checkpoints.put(certified.header().height(), certified));
         checkpoints.put(last.header().height(), last);
         long batchEndHeight =

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.relay;
 
+import org.balvane.auditlog.format.Revocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.balvane.auditlog.format.SignedConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads evidence and configurations to a member's nodes in other shards (siblings), and anchors their checkpoints.
+ * Spreads evidence, configurations and revocations to a member's nodes in other shards (siblings), and anchors their checkpoints.
  * Nothing is acknowledged: each round offers a sibling whatever its newest checkpoint shows to be missing. One thread
  * calls every method.
  */
@@ -29,6 +30,9 @@ public final class CrossShardRelay {
 
     /** In case the leader's sibling is down, one follower anchors this many rounds later, then two more, four more and so on. */
     static final int FOLLOWER_ROUND_COUNT = 3;
+
+    /** Fits the queue to a sibling, which drops the excess. */
+    private static final int MAX_ROUND_REVOCATION_COUNT = 256;
 
     /** The node around the relay. */
     public interface Host {
@@ -45,6 +49,14 @@ public final class CrossShardRelay {
 
         /** Returns the proofs against current members that this node holds. */
         List<Evidence> getEvidence();
+
+        /** Returns the revocations that this node has seen. A later list starts with an earlier one. */
+        default List<Revocation> getRevocations() {
+            return List.of();
+        }
+
+        /** Takes an unverified revocation that a disaster recovery may have removed from this node's shard. */
+        default void restoreRevocation(Revocation revocation) {}
     }
 
     private static final class Sibling {
@@ -62,6 +74,9 @@ public final class CrossShardRelay {
         BlockHeader due;
 
         int unanchoredRoundCount;
+
+        /** How many revocations the current connection has carried. */
+        int sentRevocationCount;
     }
 
     private final int member;
@@ -109,6 +124,7 @@ public final class CrossShardRelay {
 
     public void onSiblingConnected(int shard) {
         getSibling(shard).sent = null;
+        getSibling(shard).sentRevocationCount = 0;
     }
 
     public void onSiblingMessage(int shard, SiblingMessage message) {
@@ -117,6 +133,8 @@ public final class CrossShardRelay {
             case SiblingMessage.Offer offer -> {
                 if (offer.record() instanceof Evidence || offer.record() instanceof SignedConfiguration) {
                     host.submitRecord(offer.record());
+                } else if (offer.record() instanceof Revocation revocation) {
+                    host.restoreRevocation(revocation);
                 }
             }
         }
@@ -133,6 +151,7 @@ public final class CrossShardRelay {
                 sibling.sent = own.header();
                 host.sendToSibling(shard, new SiblingMessage.Progress(own));
             }
+            sendRevocations(shard, sibling);
             CertifiedHeader received = sibling.received;
             if (received != null) {
                 offerMissingRecords(
@@ -140,6 +159,18 @@ public final class CrossShardRelay {
                 anchorIfDue(sibling, received);
             }
         });
+    }
+
+    /** No header shows which revocations a log holds, so a shard that has been restarted gets all. */
+    private void sendRevocations(int shard, Sibling sibling) {
+        if (host.getConfigurations().findRecoveryEpoch(shard) > 0) {
+            List<Revocation> revocations = host.getRevocations();
+            int endCount = Math.min(revocations.size(), sibling.sentRevocationCount + MAX_ROUND_REVOCATION_COUNT);
+            for (Revocation revocation : revocations.subList(sibling.sentRevocationCount, endCount)) {
+                host.sendToSibling(shard, new SiblingMessage.Offer(revocation));
+            }
+            sibling.sentRevocationCount = endCount;
+        }
     }
 
     /** Ignores empty blocks, so that an idle cluster exchanges nothing. */

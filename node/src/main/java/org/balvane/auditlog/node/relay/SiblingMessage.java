@@ -26,7 +26,7 @@ public sealed interface SiblingMessage extends Encodable {
         }
     }
 
-    /** Evidence or a configuration that the recipient's log lacks. */
+    /** Evidence, a configuration or a revocation that the recipient's log may lack. */
     record Offer(ControlRecord record) implements SiblingMessage {
         @Override
         public void writeTo(Encoder encoder) {

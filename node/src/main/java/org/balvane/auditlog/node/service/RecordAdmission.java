@@ -41,11 +41,16 @@ final class RecordAdmission {
         submitRecord(session, requestId, state -> {
             SignedConfiguration signed = Decoder.decode(encodedConfiguration, SignedConfiguration::readFrom);
             ConfigurationChain active = state.getConfigurations();
+            SignedConfiguration pending = state.getPendingConfiguration();
+            if (pending != null && signed.configuration().epoch() == pending.configuration().epoch() + 1) {
+                // It may release the pending change.
+                var _ = active.extendAll(List.of(pending, signed));
+                return Optional.of(signed);
+            }
             requireEpoch(active, signed.configuration().epoch() - 1);
             if (active.extendAll(List.of(signed)).getEpoch() == active.getEpoch()) {
                 return Optional.empty();
             }
-            SignedConfiguration pending = state.getPendingConfiguration();
             if (pending != null && pending.configuration().equals(signed.configuration())) {
                 return Optional.empty();
             }
@@ -104,7 +109,8 @@ final class RecordAdmission {
         return switch (record) {
             case Evidence _ -> new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the ban yet");
             case SignedConfiguration signed
-            when state.createSuccessorRecord(signed) instanceof PendingConfiguration ->
+            when state.getPendingConfiguration() != null
+                    || state.createSuccessorRecord(signed) instanceof PendingConfiguration ->
                 new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the change yet");
             case null, default -> new Response.Accepted();
         };

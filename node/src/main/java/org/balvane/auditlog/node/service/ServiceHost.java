@@ -15,7 +15,7 @@ import org.balvane.auditlog.transport.api.RefusalReason;
  * @param computeExecutor runs hashing and signature checks
  * @param blockingExecutor runs disk reads
  * @param codedReadExecutor runs the reads of coded history, which wait for peers
- * @param configurations supplies the newest known chain
+ * @param configurations supplies the chain that clients learn, on the event loop
  * @param onRefusal counts a refused request, on any thread
  */
 public record ServiceHost(

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.relay;
 
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Revocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ final class CrossShardRelayTest {
         final CrossShardRelay relay;
         final List<ControlRecord> submitted = new ArrayList<>();
         final List<Evidence> evidence = new ArrayList<>();
+        final List<Revocation> revocations = new ArrayList<>();
         int leader = -1;
 
         TestNode(int shard) {
@@ -54,6 +57,16 @@ final class CrossShardRelayTest {
         @Override
         public void submitRecord(ControlRecord record) {
             submitted.add(record);
+        }
+
+        @Override
+        public List<Revocation> getRevocations() {
+            return revocations;
+        }
+
+        @Override
+        public void restoreRevocation(Revocation revocation) {
+            revocations.add(revocation);
         }
 
         @Override
@@ -112,6 +125,18 @@ final class CrossShardRelayTest {
         target.checkpoint(target.chain.startTerm(0));
         runRounds(2);
         assertThat(target.submitted).isEmpty();
+    }
+
+    @Test
+    void sendsRevocationsOnceToAShardThatARecoveryRestarts() {
+        source.revocations.add(source.chain.signRevocation(new ClientId(1, 7)));
+        runRounds(1);
+        assertThat(target.revocations).isEmpty();
+
+        source.checkpoint(source.chain.appendRecords(List.of(target.chain.signRecovery(0))));
+        runRounds(2);
+
+        assertThat(target.revocations).isEqualTo(source.revocations).hasSize(1);
     }
 
     @Test

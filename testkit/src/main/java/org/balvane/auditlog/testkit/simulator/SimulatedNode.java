@@ -101,6 +101,7 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
                         random);
         replica = new Replica(
                 config, lyingHost == null ? this : lyingHost, store, new Listener(), disk.open(random.nextInt(6)));
+        replica.addConfigurations(simulation.getConsortium().getNewest());
     }
 
     public SimulatedShard getShard() {
@@ -353,6 +354,19 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
         @Override
         public void onConfigurations(ConfigurationChain newestKnown) {
             shard.trace(SimulatedNode.this + " knows epoch " + newestKnown.getEpoch());
+        }
+
+        /** A real node keeps its earlier segments. */
+        @Override
+        public void onLostBranch(ConfigurationChain configurations) {
+            boolean isRootLost = !configurations.isRetained(getCheckpointedHeader());
+            schedule(0, () -> {
+                shard.crash(endpoint);
+                if (isRootLost) {
+                    shard.wipeDisk(endpoint);
+                }
+                shard.start(endpoint);
+            });
         }
 
         @Override

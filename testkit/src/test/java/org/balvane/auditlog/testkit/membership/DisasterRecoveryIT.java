@@ -1,5 +1,10 @@
 package org.balvane.auditlog.testkit.membership;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.testkit.ProposalSigning;
+import org.balvane.auditlog.storage.SegmentFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
 
@@ -115,6 +120,70 @@ class DisasterRecoveryIT {
                         after,
                         getMember(2).getDataDirectory(0)))
                 .contains("size 200,", "restarts after a disaster");
+    }
+
+    /** Member 3 misses the recovery, which loses its last entries and a revocation. */
+    @Test
+    void lateSurvivorMovesItsBranchAsideAndARevocationStays() throws Exception {
+        appendEntries("archived");
+        Path archive = directory.resolve("archive");
+        runSuccessfully("archive", "--genesis", genesis, "--archive", archive, getMember(0).getDataDirectory(0));
+        Path stolen = directory.resolve("stolen/client.toml");
+        Path revocation = directory.resolve("revocation.json");
+        Path home = getMember(1).path();
+        runSuccessfully("member", "client", "--genesis", genesis, "--directory", home, "--number=7", "--output", stolen);
+        runSuccessfully("revocation", "sign", "--genesis", genesis, "--directory", home, "--number=7", "--output", revocation);
+        runSuccessfully("revocation", "submit", "--client", getMember(1).getClientFile(), revocation);
+        Path lost = appendEntries("lost");
+        runSuccessfully("read", "--client", getMember(3).getClientFile(), "--shard=0", "--node=3", "--receipts", lost);
+        cluster.stop(cluster.getNodes());
+        runbook.loseDisks(0, 1, 2);
+        runbook.runOnNode(0, "import", archive).expectExitCode(0);
+        runbook.orderRestart(0);
+        runbook.startNodes(cluster.selectNodes(node -> node.member() != 3));
+        Path after = appendEntries("after");
+        Path survivor = getMember(3).getDataDirectory(0);
+        assertThat(Auditlog.run("archive", "--genesis", genesis, "--archive", archive, survivor).expectExitCode(3).errors())
+                .contains("beyond the point of the disaster recovery");
+
+        runbook.startNodes(cluster.selectNodes(node -> node.member() == 3));
+
+        assertThat(Auditlog.run("read", "--client", stolen, "--shard=0", "--timeout=3").errors()).contains("revoked");
+        runSuccessfully("read", "--client", getMember(3).getClientFile(), "--shard=0", "--node=3", "--receipts", after);
+        cluster.stop(cluster.getNodes());
+        assertThat(runSuccessfully("verify", "log", "--genesis", genesis, "--receipts", after, survivor))
+                .contains("size 200,");
+        assertThat(SegmentFiles.list(survivor.resolve("lost-branches/epoch-1")))
+                .anyMatch(file -> file.range() != null && file.range().endIndex() == 200);
+    }
+
+    /** The signers have older logs of their own, and have signed a change that no node has seen. */
+    @Test
+    void recoveryFollowsAnUnsubmittedChangeWithoutTheHighestReporter() throws Exception {
+        appendEntries("archived");
+        Path archive = directory.resolve("archive");
+        runSuccessfully("archive", "--genesis", genesis, "--archive", archive, getMember(0).getDataDirectory(0));
+        appendEntries("reported");
+        cluster.stop(cluster.getNodes());
+        runbook.loseDisks(0, 1, 2);
+        for (int member = 0; member < 3; member++) {
+            runbook.runOnNode(member, "import", archive).expectExitCode(0);
+        }
+        Path proposal = directory.resolve("change/proposal.json");
+        String changes = runSuccessfully("configuration", "propose", "--genesis", genesis, "--revoke=3:7", "--output", proposal);
+        List<Object> submit = new ArrayList<>(List.of(
+                "configuration", "submit", "--genesis", genesis, "--client", getMember(0).getClientFile(), "--timeout=1"));
+        submit.addAll(ProposalSigning.signProposal(
+                genesis,
+                proposal,
+                changes.substring(changes.lastIndexOf(' ')).strip(),
+                Stream.of(0, 1, 2).map(member -> getMember(member).path()).toList()));
+        assertThat(Auditlog.run(submit.toArray()).expectExitCode(3).errors()).contains("saved epoch 1");
+
+        runbook.orderRestart(0, 3);
+        runbook.startNodes(cluster.selectNodes(node -> node.member() != 3));
+
+        assertThat(Files.readAllLines(appendEntries("after")).getFirst()).contains("\"index\":200");
     }
 
     private void assertClientsReportTheLoss(Path lost, Path after) throws Exception {

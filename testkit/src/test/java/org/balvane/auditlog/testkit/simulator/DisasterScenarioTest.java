@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -96,6 +97,25 @@ class DisasterScenarioTest {
         scenario.waitForReceipt();
         assertThat(scenario.shard.getNewestHeader().epoch()).isEqualTo(2);
         scenario.simulation.healAndVerify();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the condition holds within")
+    void absentNewcomerDoesNotDelayARestart() {
+        Settings settings = Scenario.createSettings(5);
+        settings.genesisMemberCount = 4;
+        settings.properties = Set.of();
+        Scenario scenario = start(settings);
+        scenario.shard.crash(4);
+        scenario.simulation.changeVoters(MemberSet.ofAll(5));
+        scenario.runFor(3000);
+        MemberSet.ofAll(4).forEach(scenario.shard::crash);
+        MemberSet.ofAll(2).forEach(scenario.shard::wipeDisk);
+        BlockId highest = Collections.max(List.of(readLock(scenario, 2), readLock(scenario, 3)), BlockId.ORDER);
+
+        restartNodes(scenario, MemberSet.ofAll(4), signRecovery(scenario, highest));
+
+        scenario.waitForReceipt();
     }
 
     @Test

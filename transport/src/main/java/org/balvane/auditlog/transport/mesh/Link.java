@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.mesh;
 
+import org.balvane.auditlog.transport.ConfigurationSender;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ final class Link {
     private final Identity.Node target;
     private final Purpose purpose;
     private final Acceptor acceptor;
+    private final @Nullable ConfigurationSender configurationSender;
     private @Nullable Connection connection;
     private long adoptionNanos = System.nanoTime() - MIN_ADOPTION_INTERVAL.toNanos();
     private boolean isDialing;
@@ -49,6 +51,7 @@ final class Link {
         this.target = target;
         this.purpose = purpose;
         this.acceptor = acceptor;
+        this.configurationSender = purpose == Purpose.CONTROL ? new ConfigurationSender(endpoint, target) : null;
     }
 
     @Nullable
@@ -95,6 +98,10 @@ final class Link {
     }
 
     void advanceTick(boolean isFirstDialer) {
+        Connection current = getConnection();
+        if (current != null && configurationSender != null) {
+            configurationSender.checkConnection(current);
+        }
         ticksSinceDial = Math.min(ticksSinceDial + 1, RETRY_TICKS);
         standbyTickCount = isLive() || isDialing ? 0 : standbyTickCount + 1;
         if (isFirstDialer || standbyTickCount >= STANDBY_TICKS) {
@@ -123,6 +130,9 @@ final class Link {
             LOGGER.warn("{}", failure.getMessage());
         }
         if (failure != null && !endpoint.isClosed()) {
+            if (failure instanceof RejectedConnectionException && configurationSender != null) {
+                configurationSender.onRejection();
+            }
             failedDialCount++;
             dialIfNeeded();
         }

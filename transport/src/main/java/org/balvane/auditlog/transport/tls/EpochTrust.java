@@ -11,7 +11,7 @@ import org.balvane.auditlog.format.MemberSet;
  * Selects the configuration under which a certificate counts. Shards activate a configuration at different times, so a
  * node can know one whose members are not yet its peers.
  *
- * @param peers names the nodes of this endpoint's shard
+ * @param peers names the nodes of this endpoint's shard, and the clients and operators of the members that {@code newest} removes
  * @param newest names clients, operators and auditors, and the nodes that have activated a later epoch than {@code peers}
  * @param adjacent name further nodes, of members that are joining or leaving
  */
@@ -60,6 +60,16 @@ public record EpochTrust(Configuration peers, Configuration newest, List<Configu
                 }
             }
         }
-        return new TrustStore(newest).authenticate(certificate);
+        try {
+            return new TrustStore(newest).authenticate(certificate);
+        } catch (CertificateException e) {
+            // A member's rights end when its removal activates, but a revocation counts once it is signed.
+            Identity identity = peers.epoch() < newest.epoch() ? new TrustStore(peers).findIdentity(certificate) : null;
+            if (identity instanceof Identity.Operator
+                    || (identity instanceof Identity.Client client && !newest.revokedClients().contains(client.id()))) {
+                return identity;
+            }
+            throw e;
+        }
     }
 }

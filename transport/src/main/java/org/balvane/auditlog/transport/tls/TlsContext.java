@@ -110,7 +110,10 @@ public final class TlsContext {
     private final class CurrentTrustManager extends X509ExtendedTrustManager {
         @Override
         public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-            trustStore.authenticate(chain[0]);
+            // A node of a later epoch may prove its member after the TLS handshake, and can do nothing else until then.
+            if (TrustStore.parseSubject(chain[0]).role() != Subject.Role.NODE) {
+                trustStore.authenticate(chain[0]);
+            }
         }
 
         @Override
@@ -127,19 +130,19 @@ public final class TlsContext {
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-            checkClientTrusted(chain, authType);
+            trustStore.authenticate(chain[0]);
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
                 throws CertificateException {
-            checkClientTrusted(chain, authType);
+            checkServerTrusted(chain, authType);
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
                 throws CertificateException {
-            checkClientTrusted(chain, authType);
+            checkServerTrusted(chain, authType);
         }
 
         @Override

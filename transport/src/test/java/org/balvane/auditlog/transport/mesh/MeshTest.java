@@ -1,5 +1,12 @@
 package org.balvane.auditlog.transport.mesh;
 
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ClientId;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.transport.TestNetwork.createRandomBytes;
@@ -280,6 +287,58 @@ class MeshTest {
                     .connect(new Identity.Node(0, 0), attempt.getValue(), () -> true, connection -> null);
             assertThatThrownBy(result::get).hasMessageContaining("may not open a " + attempt.getValue());
         }
+    }
+
+    @Test
+    void outdatedNodeLearnsANewMemberThatDialsIt() throws Exception {
+        TestNode outdated = startNode(1);
+        CertificateAuthority authority = CertificateAuthority.create("newcomer");
+        ConfigurationChain current = network.createSuccessor(replaceFirstMember(authority), List.of());
+
+        new TestNode(network, network.createEndpoint(current, authority.issueNode(0)), new MeshSettings(null, false));
+
+        waitUntil("epoch 1 is known", () -> outdated.endpoint.getConfigurations().getEpoch() == 1);
+        outdated.waitForPeers(0);
+        assertThat(outdated.endpoint.getPeerConfiguration().epoch()).isZero();
+    }
+
+    @Test
+    void unknownNodeWithoutAQuorumsSignaturesIsRejected() throws Exception {
+        TestNode node = startNode(1);
+        CertificateAuthority authority = CertificateAuthority.create("newcomer");
+        Configuration next = network.createSuccessor(replaceFirstMember(authority), List.of()).getNewest();
+        ConfigurationChain forged = ConfigurationChain.fromGenesis(network.chain.getNewest(), (_, _, _) -> true)
+                .extend(new SignedConfiguration(next, network.keys.sign(next.getSignedMessage(), 4)));
+
+        TestNode stranger = new TestNode(
+                network, network.createEndpoint(forged, authority.issueNode(0)), new MeshSettings(null, false));
+
+        waitUntil("the configuration is checked", () -> node.getCount(Counter.MALFORMED_MESSAGES) > 0);
+        assertThat(node.endpoint.getConfigurations().getEpoch()).isZero();
+        assertThat(node.connectedPeers).isEmpty();
+        assertThat(stranger.connectedPeers).isEmpty();
+    }
+
+    @Test
+    void clientsOfALeavingMemberCountUntilTheActivationUnlessRevoked() throws Exception {
+        Configuration pending = network.createSuccessor(
+                        replaceFirstMember(CertificateAuthority.create("newcomer")), List.of(new ClientId(0, 7)))
+                .getNewest();
+        EpochTrust before = new EpochTrust(network.chain.getNewest(), pending, List.of());
+        X509Certificate client = network.authorities.getFirst().issueClient(1).certificate();
+
+        assertThat(before.authenticate(client)).isEqualTo(new Identity.Client(new ClientId(0, 1)));
+        assertThatThrownBy(() -> before.authenticate(network.authorities.getFirst().issueClient(7).certificate()))
+                .isInstanceOf(CertificateException.class);
+        assertThatThrownBy(() -> new EpochTrust(pending, pending, List.of()).authenticate(client))
+                .isInstanceOf(CertificateException.class);
+    }
+
+    private List<Member> replaceFirstMember(CertificateAuthority authority) {
+        List<Member> members = new ArrayList<>(network.chain.getNewest().members());
+        Member old = members.getFirst();
+        members.set(0, new Member("newcomer", old.adminKey(), old.signingKey(), authority.getEncodedCertificate(), old.addresses()));
+        return members;
     }
 
     private TestNode startNode(int member) throws Exception {

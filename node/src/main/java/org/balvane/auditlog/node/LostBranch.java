@@ -1,0 +1,28 @@
+package org.balvane.auditlog.node;
+
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.custody.CatalogRebuilder;
+import org.balvane.auditlog.storage.LostBranchFiles;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.List;
+import java.nio.file.Path;
+import java.io.IOException;
+/** Moves a branch that a disaster recovery has lost out of a node's log, once {@link LostBranchFiles#startMove} has ordered that. */
+public final class LostBranch {
+    private static final Logger LOG = LoggerFactory.getLogger(LostBranch.class);
+
+    private LostBranch() {}
+
+    /** The catalog of coded ranges moves too. The range files stay, and those that the restored catalog contradicts are repaired. */
+    public static void finishMove(Path dataDirectory, ConfigurationChain chain, int shard) throws IOException {
+        Path target = new LostBranchFiles(dataDirectory)
+                .finishMove(chain, shard, List.of(CatalogRebuilder.getCatalogFile(dataDirectory)));
+        if (target != null) {
+            LOG.warn(
+                    "Moved the blocks that a disaster recovery has not kept to {}, which may be their only copy."
+                            + " The node catches up as after a lost disk",
+                    target);
+        }
+    }
+}
