@@ -13,6 +13,8 @@
 | Leave the branch after a timeout | Rejected on paper. Slow nodes with kept blocks would become lost disks together |
 | **Follow it only while a quorum waits to restart; leave it on proof, or in place of a snapshot** | Chosen |
 
+My first version took such a checkpoint until the node had seen an election. In 3 of 200 simulated runs a survivor arrived between the ballots and the election, and split a bare quorum between two branches for good. Refusing it from the restart term on stopped 161 of 450, because nodes with different checkpoints agree on neither a candidate nor a suspicion. Now a node refuses it for 5 s in each term in which it can vote, votes only with a lock that covers it, and never follows it out of the epoch. 600 runs pass. None has a lying signer, and the random campaign draws no disasters.
+
 `SegmentRebuilder.findJoiningCheckpoint` and `Expiry` still check signatures alone. Their checkpoints count only where they equal a header of the log, whose end is checked.
 
 **Cost.** The survivor counts as a lost disk until it has caught up. So does a node with kept blocks that is so far behind that it needs a snapshot. `audit` has the new finding `BEYOND_RECOVERY_POINT`.

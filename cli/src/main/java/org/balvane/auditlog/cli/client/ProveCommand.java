@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import org.balvane.auditlog.client.RefusedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -56,10 +57,7 @@ public final class ProveCommand {
         try (LogSource source = sourceOptions.openSource()) {
             Receipt receipt = receiptsFile == null
                     ? readEntry(source, subject).getReceipt()
-                    : source.proveInclusion(
-                            subject.shard,
-                            subject.index,
-                            findReceipt(source, receiptsFile, subject).leaf());
+                    : renewReceipt(source, findReceipt(source, receiptsFile, subject));
             printText(TlogProof.format(receipt, source.getConfigurations()));
         }
     }
@@ -137,10 +135,20 @@ public final class ProveCommand {
         return entry;
     }
 
+    /** The shard may have kept an entry beyond a recovery point, so its receipt proves a loss only if the log lacks its leaf. */
+    private static Receipt renewReceipt(LogSource source, Receipt earlier)
+            throws IOException, VerificationException, InterruptedException {
+        try {
+            return source.proveInclusion(earlier.getShard(), earlier.index(), earlier.leaf());
+        } catch (VerificationException | FormatException | RefusedException e) {
+            earlier.verify(source.getConfigurations());
+            throw e;
+        }
+    }
+
     private static Receipt findReceipt(LogSource source, Path file, Subject subject)
             throws IOException, VerificationException, InterruptedException {
-        Receipt receipt =
-                ReceiptReader.findLargest(source, file, subject.shard, candidate -> candidate.index() == subject.index);
+        Receipt receipt = ReceiptReader.findSigned(source, file, subject.shard, subject.index);
         if (receipt == null) {
             throw new FormatException(
                     file + " has no receipt for index " + subject.index + " of shard " + subject.shard);

@@ -72,6 +72,17 @@ final class ReceiptReader {
         return largest;
     }
 
+    /** Returns the receipt of the entry at {@code index} with its proof and signatures verified, even if a disaster may have lost it. */
+    static @Nullable Receipt findSigned(LogSource source, Path file, int shard, long index)
+            throws IOException, VerificationException, InterruptedException {
+        Receipt receipt = new ReceiptReader(source, file, shard, candidate -> candidate.index() == index).searchFile();
+        if (receipt != null) {
+            receipt.verifyInclusion();
+            receipt.certified().verifySignatures(source.getConfigurations(), shard);
+        }
+        return receipt;
+    }
+
     private @Nullable Receipt searchFile() throws IOException, VerificationException, InterruptedException {
         Receipt largest = null;
         Queue<BackgroundTask<@Nullable Receipt>> tasks = new ArrayDeque<>();

@@ -150,11 +150,35 @@ class DisasterRecoveryIT {
 
         assertThat(Auditlog.run("read", "--client", stolen, "--shard=0", "--timeout=3").errors()).contains("revoked");
         runSuccessfully("read", "--client", getMember(3).getClientFile(), "--shard=0", "--node=3", "--receipts", after);
+        assertThat(Auditlog.run(
+                                "prove", "inclusion", "--client", getMember(0).getClientFile(), "--shard=0", "--index=150", "--receipts", lost, "--timeout=5")
+                        .expectExitCode(1)
+                        .errors())
+                .contains("proof of a loss");
         cluster.stop(cluster.getNodes());
         assertThat(runSuccessfully("verify", "log", "--genesis", genesis, "--receipts", after, survivor))
                 .contains("size 200,");
         assertThat(SegmentFiles.list(survivor.resolve("lost-branches/epoch-1")))
                 .anyMatch(file -> file.range() != null && file.range().endIndex() == 200);
+    }
+
+    /** Member 2 signs without having reported, so the shard keeps its entries. */
+    @Test
+    void receiptOfAKeptEntryIsRenewed() throws Exception {
+        appendEntries("archived");
+        Path archive = directory.resolve("archive");
+        runSuccessfully("archive", "--genesis", genesis, "--archive", archive, getMember(0).getDataDirectory(0));
+        Path kept = appendEntries("kept");
+        runSuccessfully("read", "--client", getMember(2).getClientFile(), "--shard=0", "--node=2", "--receipts", kept);
+        cluster.stop(cluster.getNodes());
+        runbook.loseDisks(0, 1, 3);
+        runbook.runOnNode(0, "import", archive).expectExitCode(0);
+        runbook.orderRestart(0);
+        runbook.startNodes(cluster.selectNodes(node -> node.member() != 3));
+
+        assertThat(runSuccessfully(
+                        "prove", "inclusion", "--client", getMember(0).getClientFile(), "--shard=0", "--index=150", "--receipts", kept))
+                .contains("index 150");
     }
 
     /** The signers have older logs of their own, and have signed a change that no node has seen. */
