@@ -525,7 +525,8 @@ final class ShardAudit implements Closeable {
                         shard,
                         height,
                         chain.computeRetainedSize(shard, last.epoch(), last.treeSize()),
-                        file.path() + " holds a branch that the disaster recovery of epoch " + chain.findExcludingEpoch(last)
+                        file.path() + " holds a branch that the disaster recovery of epoch "
+                                + chain.findExcludingEpoch(last)
                                 + " has lost; move it and that branch's later segments out of the copy");
             }
         }

@@ -428,11 +428,18 @@ class AuditTest {
         Path lostLog = TestLogs.writeLog(directory.resolve("lost"), lost);
         AuditOptions options = new AuditOptions(List.of(), false, Instant.MAX, false, false);
         assertSingleFinding(
-                Audit.run(chain.getState().getConfigurations(), SegmentInventory.scan(List.of(lostLog)), options, _ -> {}),
+                Audit.run(
+                        chain.getState().getConfigurations(),
+                        SegmentInventory.scan(List.of(lostLog)),
+                        options,
+                        _ -> {}),
                 Kind.BEYOND_RECOVERY_POINT,
                 0,
                 20);
-        assertThat(auditCluster().findings()).extracting(Finding::kind).contains(Kind.BEYOND_RECOVERY_POINT).doesNotContain(Kind.CONFLICTING_CHECKPOINTS);
+        assertThat(auditCluster().findings())
+                .extracting(Finding::kind)
+                .contains(Kind.BEYOND_RECOVERY_POINT)
+                .doesNotContain(Kind.CONFLICTING_CHECKPOINTS);
     }
 
     private static void appendBlocks(TestChain target, int blockCount) {

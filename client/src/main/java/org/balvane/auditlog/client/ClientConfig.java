@@ -1,8 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.Configuration;
-import org.balvane.auditlog.transport.tls.EpochTrust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,12 +14,14 @@ import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
@@ -31,6 +30,7 @@ import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.balvane.auditlog.transport.tls.TrustStore;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +131,8 @@ public final class ClientConfig {
     private boolean isLeaving(ConfigurationChain chain) {
         Configuration previous = chain.getConfiguration(chain.getEpoch() - 1);
         try {
-            int member = switch (new EpochTrust(previous, chain.getNewest(), List.of()).authenticate(tlsCredentials.certificate())) {
+            int member = switch (new EpochTrust(previous, chain.getNewest(), List.of())
+                    .authenticate(tlsCredentials.certificate())) {
                 case Identity.Client client -> client.id().member();
                 case Identity.Operator operator -> operator.member();
                 case Identity.Node _, Identity.Auditor _ -> -1;

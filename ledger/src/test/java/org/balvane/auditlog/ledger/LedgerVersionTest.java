@@ -55,7 +55,8 @@ final class LedgerVersionTest {
         tally.addOffer(1, new LedgerUpgrade(0, 1, MemberSignatures.EMPTY), 0);
         tally.addOffer(3, new LedgerUpgrade(0, 2, MemberSignatures.EMPTY), 0);
 
-        assertThat(tally.createOffer(0, cluster.signingKeys.getFirst(), MemberSet.EMPTY, 0).signatures())
+        assertThat(tally.createOffer(0, cluster.signingKeys.getFirst(), MemberSet.EMPTY, 0)
+                        .signatures())
                 .isEqualTo(MemberSignatures.EMPTY);
     }
 

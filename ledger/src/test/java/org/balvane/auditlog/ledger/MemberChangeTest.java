@@ -1,16 +1,16 @@
 package org.balvane.auditlog.ledger;
 
-import org.balvane.auditlog.format.Bundle;
-import org.balvane.auditlog.format.Member;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.ArrayList;
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.ProducerId;
@@ -119,7 +119,9 @@ final class MemberChangeTest {
 
         chain.activateConfiguration(members, List.of());
 
-        assertThat(chain.getState().isRevokedByMember(client)).as("the newcomer's client is revoked").isFalse();
+        assertThat(chain.getState().isRevokedByMember(client))
+                .as("the newcomer's client is revoked")
+                .isFalse();
     }
 
     @Test
@@ -130,7 +132,9 @@ final class MemberChangeTest {
 
         chain.appendRecords(List.of(chain.signRecovery(chain.getHeight())));
 
-        assertThatThrownBy(() -> chain.append(List.of(), List.of(lost), Handover.NONE), "a bundle from before the recovery")
+        assertThatThrownBy(
+                        () -> chain.append(List.of(), List.of(lost), Handover.NONE),
+                        "a bundle from before the recovery")
                 .isInstanceOf(IllegalArgumentException.class);
     }
 

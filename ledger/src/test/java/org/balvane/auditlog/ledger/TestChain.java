@@ -1,6 +1,5 @@
 package org.balvane.auditlog.ledger;
 
-import org.balvane.auditlog.format.VerificationException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,6 +44,7 @@ import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TermVote;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.VerificationException;
 
 /**
  * Builds one shard's valid, certified chain with real keys. The first term starts with the first block, so a new chain
@@ -113,7 +113,11 @@ public final class TestChain {
         ScoringWindows windows = reputation.windows();
         StateContents contents = state.getContents()
                 .withReputation(new Reputation(
-                        new ScoringWindows(windows.openWindow() + windowCount, windows.timeMillis(), windows.tallies(), windows.clocksMillis()),
+                        new ScoringWindows(
+                                windows.openWindow() + windowCount,
+                                windows.timeMillis(),
+                                windows.tallies(),
+                                windows.clocksMillis()),
                         reputation.members(),
                         reputation.policy()));
         BlockHeader header = state.getHeader();

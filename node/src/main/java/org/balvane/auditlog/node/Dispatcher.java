@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.format.Revocation;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.node.intake.BackgroundDecoder;
 import org.balvane.auditlog.node.relay.CrossShardRelay;
 import org.balvane.auditlog.node.relay.SiblingMessage;

@@ -1,13 +1,14 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.custody.CatalogRebuilder;
-import org.balvane.auditlog.storage.LostBranchFiles;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.balvane.auditlog.custody.CatalogRebuilder;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.storage.LostBranchFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Moves a branch that a disaster recovery has lost out of a node's log, once {@link LostBranchFiles#startMove} has ordered that. */
 public final class LostBranch {
     private static final Logger LOG = LoggerFactory.getLogger(LostBranch.class);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.storage.LostBranchFiles;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -46,6 +45,7 @@ import org.balvane.auditlog.node.service.UpgradeConsentFile;
 import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.LostBranchFiles;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
@@ -180,7 +180,8 @@ final class ReplicaSession implements AutoCloseable {
         CopyMarker marker = new CopyMarker(context.files().getDataDirectory());
         marker.checkOriginal();
         NodeSettings settings = context.files().getSettings();
-        LostBranch.finishMove(context.files().getDataDirectory(), context.endpoint().getConfigurations(), settings.shard());
+        LostBranch.finishMove(
+                context.files().getDataDirectory(), context.endpoint().getConfigurations(), settings.shard());
         RangeStore ranges = new RangeStore(
                 new Disk(),
                 context.files().getDataDirectory(),
@@ -270,7 +271,10 @@ final class ReplicaSession implements AutoCloseable {
         ConfigurationChain known = context.endpoint().getConfigurations();
         ConfigurationChain active = replica.getCheckpointedState().getConfigurations();
         boolean isRemovalPending = known.getEpoch() == active.getEpoch() + 1
-                && !active.getNewest().getVoters().subtract(known.getNewest().getVoters()).isEmpty();
+                && !active.getNewest()
+                        .getVoters()
+                        .subtract(known.getNewest().getVoters())
+                        .isEmpty();
         return isRemovalPending ? active : known;
     }
 
@@ -368,8 +372,10 @@ final class ReplicaSession implements AutoCloseable {
         List<Configuration> adjacent = List.of();
         if (pending != null) {
             adjacent = List.of(chain.getNewest(), pending.configuration());
-            // A node that started on an empty disk trusts only the newest epoch, until it has caught up and finds that pending.
-            if (context.endpoint().getPeerConfiguration().epoch() > chain.getEpoch() && replica.getStatus().recovered()) {
+            // A node that started on an empty disk trusts only the newest epoch, until it has caught up and finds that
+            // pending.
+            if (context.endpoint().getPeerConfiguration().epoch() > chain.getEpoch()
+                    && replica.getStatus().recovered()) {
                 context.endpoint().setEpochs(chain.getEpoch(), chain.getEpoch());
             }
         } else if (chain.getEpoch() > 0
@@ -381,7 +387,9 @@ final class ReplicaSession implements AutoCloseable {
 
     private void enforceRevocations(LedgerState state) {
         RevokedCertificates current = new RevokedCertificates(
-                state.getCertificateCutoffs(), state.getConfigurations().getNewest(), revocations.listMissing(state, context.endpoint().getConfigurations()));
+                state.getCertificateCutoffs(),
+                state.getConfigurations().getNewest(),
+                revocations.listMissing(state, context.endpoint().getConfigurations()));
         if (!current.equals(revokedCertificates)) {
             revokedCertificates = current;
             context.endpoint().setRevokedCertificates(current);
@@ -478,7 +486,8 @@ final class ReplicaSession implements AutoCloseable {
         @Override
         public void onLostBranch(ConfigurationChain configurations) {
             context.endpoint().addConfigurations(configurations);
-            boolean isRootLost = !configurations.isRetained(replica.getCheckpointedState().getHeader());
+            boolean isRootLost =
+                    !configurations.isRetained(replica.getCheckpointedState().getHeader());
             try {
                 if (isRootLost) {
                     // The move must find the recovery point after a crash too.

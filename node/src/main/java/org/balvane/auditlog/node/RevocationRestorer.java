@@ -1,16 +1,17 @@
 package org.balvane.auditlog.node;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Revocation;
-import org.balvane.auditlog.consensus.replica.Replica;
 import org.balvane.auditlog.ledger.LedgerState;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
+
 /** Enforces the stored revocations that a disaster recovery has removed from the log, and offers them to it again. Confined to the event loop. */
 final class RevocationRestorer {
     private final RevocationStore store;
@@ -67,6 +68,9 @@ final class RevocationRestorer {
         Configuration issuing = RevocationStore.findIssuingConfiguration(revocation, known);
         int member = revocation.getMember();
         return issuing == null
-                || known.getNewest().members().get(member).isReplacementOf(issuing.members().get(member));
+                || known.getNewest()
+                        .members()
+                        .get(member)
+                        .isReplacementOf(issuing.members().get(member));
     }
 }

@@ -1,28 +1,29 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.format.json.TextFiles;
-import org.balvane.auditlog.format.json.AtomicFiles;
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Committee;
-import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ControlRecord;
-import org.balvane.auditlog.format.Configuration;
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.Revocation;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.List;
-import java.nio.file.NoSuchFileException;
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Revocation;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.TextFiles;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The signed revocations that this node has seen, one file each in {@code revocations} beside the genesis file. The ledger keeps no signatures,
  * and a disaster recovery returns it to an earlier state, so they are logged again from here. Thread-safe.
@@ -42,7 +43,9 @@ final class RevocationStore {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + EXTENSION)) {
             for (Path file : files) {
                 try {
-                    if (ControlRecord.CODEC.decode(Bytes.fromBase64(TextFiles.read(file).toUtf8())) instanceof Revocation revocation
+                    if (ControlRecord.CODEC.decode(Bytes.fromBase64(
+                                            TextFiles.read(file).toUtf8()))
+                                    instanceof Revocation revocation
                             && isAuthentic(revocation, chain)) {
                         revocations.add(revocation);
                     }
@@ -60,7 +63,11 @@ final class RevocationStore {
         for (int epoch = chain.getEpoch(); epoch >= 0; epoch--) {
             Configuration configuration = chain.getConfiguration(epoch);
             if (configuration.isVoter(revocation.getMember())
-                    && configuration.members().get(revocation.getMember()).adminKey().equals(revocation.adminKey())) {
+                    && configuration
+                            .members()
+                            .get(revocation.getMember())
+                            .adminKey()
+                            .equals(revocation.adminKey())) {
                 return configuration;
             }
         }
@@ -69,7 +76,8 @@ final class RevocationStore {
 
     static boolean isAuthentic(Revocation revocation, ConfigurationChain chain) {
         Configuration issuing = findIssuingConfiguration(revocation, chain);
-        return issuing != null && revocation.isAuthentic(new Committee(chain.getOrigin(0), issuing, chain.getVerifier()));
+        return issuing != null
+                && revocation.isAuthentic(new Committee(chain.getOrigin(0), issuing, chain.getVerifier()));
     }
 
     /** Takes an authentic {@code revocation}. It does not block. */

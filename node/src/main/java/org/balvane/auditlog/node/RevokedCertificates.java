@@ -1,13 +1,13 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.format.CertificateRevocation;
-import org.balvane.auditlog.format.ClientRevocation;
-import org.balvane.auditlog.format.Revocation;
-import java.util.List;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.balvane.auditlog.format.CertificateHolder;
+import org.balvane.auditlog.format.CertificateRevocation;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.ledger.CertificateCutoffs;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.balvane.auditlog.transport.tls.TrustStore;
@@ -24,10 +24,12 @@ record RevokedCertificates(CertificateCutoffs cutoffs, Configuration configurati
         };
         long cutoffSeconds = holder == null ? 0 : cutoffs.getCutoffSeconds(holder);
         for (Revocation revocation : unlogged) {
-            if (revocation instanceof ClientRevocation ofClient && identity.equals(new Identity.Client(ofClient.client()))) {
+            if (revocation instanceof ClientRevocation ofClient
+                    && identity.equals(new Identity.Client(ofClient.client()))) {
                 return true;
             }
-            if (revocation instanceof CertificateRevocation ofCertificates && ofCertificates.holder().equals(holder)) {
+            if (revocation instanceof CertificateRevocation ofCertificates
+                    && ofCertificates.holder().equals(holder)) {
                 cutoffSeconds = Math.max(cutoffSeconds, ofCertificates.cutoffSeconds());
             }
         }

@@ -1,10 +1,11 @@
 package org.balvane.auditlog.storage;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.IOException;
+
 /**
  * Moves the end of a log that a disaster recovery has lost into a new subdirectory of {@code lost-branches}, since it may be the only copy. What
  * remains is a lost disk with the earlier segments. The move is repeated after a crash.
@@ -47,7 +48,8 @@ public final class LostBranchFiles {
                 moveFile(file);
             }
             moveSealedSegments(chain, new SegmentCatalog(disk, layout, chain.getOrigin(shard)));
-            Path target = disk.prepareUnusedPath(Disk.getParent(unfinished), Path.of("epoch-" + chain.findRecoveryEpoch(shard)));
+            Path target = disk.prepareUnusedPath(
+                    Disk.getParent(unfinished), Path.of("epoch-" + chain.findRecoveryEpoch(shard)));
             disk.publish(unfinished, target);
             return target;
         }
@@ -72,8 +74,9 @@ public final class LostBranchFiles {
 
     private boolean isRetained(ConfigurationChain chain, SegmentCatalog catalog, SegmentRange range) {
         try {
-            return chain.isRetained(
-                    IndexFile.open(layout.getIndex(range), catalog.getOrigin(), range).end().header());
+            return chain.isRetained(IndexFile.open(layout.getIndex(range), catalog.getOrigin(), range)
+                    .end()
+                    .header());
         } catch (IndexFile.DamagedIndexException _) {
             return false;
         }

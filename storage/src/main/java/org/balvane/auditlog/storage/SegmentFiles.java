@@ -121,7 +121,7 @@ public final class SegmentFiles {
                 layout.getTemporaryDirectory(),
                 layout.getDamagedDirectory(),
                 layout.getRetainedDirectory(),
- dataDirectory.resolve(LostBranchFiles.DIRECTORY_NAME));
+                dataDirectory.resolve(LostBranchFiles.DIRECTORY_NAME));
     }
 
     /** Lists the ranges that were pruned from a data directory, by first height. */

@@ -1,16 +1,17 @@
 package org.balvane.auditlog.transport;
 
-import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.Bytes;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.balvane.auditlog.format.TaggedCodec;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.TaggedCodec;
+import org.balvane.auditlog.format.VerificationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Adopts the signed configurations that an unauthenticated sender supplies. Each must be the next, so a sender without one gets a single check. */
 final class ConfigurationReceiver implements ConnectionHandler {
     static final int MAX_MESSAGE_BYTES = Limits.MAX_CONFIGURATION_BYTES + TaggedCodec.SHORT_MESSAGE_BYTES;
@@ -52,7 +53,8 @@ final class ConfigurationReceiver implements ConnectionHandler {
             ConfigurationChain known = endpoint.getConfigurations();
             if (receivedEpoch > known.getEpoch()) {
                 endpoint.addConfigurations(known.extend(successor));
-                LOGGER.info("Received the configuration of epoch {} from {}", receivedEpoch, connection.getRemoteAddress());
+                LOGGER.info(
+                        "Received the configuration of epoch {} from {}", receivedEpoch, connection.getRemoteAddress());
             }
         } catch (VerificationException e) {
             throw new FormatException(String.valueOf(e.getMessage()), e);

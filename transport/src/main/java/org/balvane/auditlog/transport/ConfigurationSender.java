@@ -3,6 +3,7 @@ package org.balvane.auditlog.transport;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Sends the configurations that this node has activated to a peer that cannot catch up without them: one that does not know this node's member,
  * or that has missed a disaster recovery. Confined to the event loop.
@@ -47,7 +48,8 @@ public final class ConfigurationSender {
         }
         nextAttemptMillis = endpoint.getTimeMillis() + MIN_INTERVAL_MILLIS;
         int lastEpoch = getActiveEpoch();
-        var _ = endpoint.connect(target, Purpose.CONFIGURATIONS, () -> true, connection -> new Transfer(connection, lastEpoch))
+        var _ = endpoint.connect(
+                        target, Purpose.CONFIGURATIONS, () -> true, connection -> new Transfer(connection, lastEpoch))
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure == null || failure instanceof RejectedConnectionException) {
@@ -76,7 +78,10 @@ public final class ConfigurationSender {
         @Override
         public void onWritable(Connection connection) {
             while (sentEpoch < lastEpoch && connection.isWritable()) {
-                connection.send(endpoint.getConfigurations().getSuccessors().get(sentEpoch++).encode());
+                connection.send(endpoint.getConfigurations()
+                        .getSuccessors()
+                        .get(sentEpoch++)
+                        .encode());
             }
         }
 

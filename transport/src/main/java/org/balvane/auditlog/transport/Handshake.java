@@ -85,8 +85,7 @@ abstract class Handshake {
         peerHello = hello;
         try {
             if (rejectionReason != null && hello.purpose() != Purpose.CONFIGURATIONS) {
-                throw new RejectedConnectionException(
-                        "it rejected this process's TLS certificate: " + rejectionReason);
+                throw new RejectedConnectionException("it rejected this process's TLS certificate: " + rejectionReason);
             }
             if (hello.purpose() != Purpose.CLIENT && hello.purpose() != Purpose.CONFIGURATIONS) {
                 checkIdentity();

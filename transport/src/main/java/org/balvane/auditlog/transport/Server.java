@@ -62,7 +62,8 @@ final class Server {
     private final Map<Object, ClientGroup> clientGroups = new HashMap<>();
 
     private final ReassemblyBudget.Total foreignTotal = new ReassemblyBudget.Total(TOTAL_FOREIGN_REASSEMBLY_BYTES);
-    private final ReassemblyBudget configurationBudget = new ReassemblyBudget(8L * ConfigurationReceiver.MAX_MESSAGE_BYTES);
+    private final ReassemblyBudget configurationBudget =
+            new ReassemblyBudget(8L * ConfigurationReceiver.MAX_MESSAGE_BYTES);
     private final ServerChannel channel;
     private int tickAcceptCount;
 

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import org.balvane.auditlog.client.RefusedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.cli.source.ArchiveSource;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.RefusedException;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Bytes;

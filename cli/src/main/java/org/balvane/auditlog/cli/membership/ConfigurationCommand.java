@@ -1,7 +1,5 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.RecoveryPoint;
-import org.balvane.auditlog.client.ShardStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +15,7 @@ import org.balvane.auditlog.cli.client.StatusCommand;
 import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -25,6 +24,7 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SuccessorVotes;
 import org.balvane.auditlog.format.SuccessorVotes.Phase;
@@ -100,7 +100,10 @@ public final class ConfigurationCommand {
     void proposeSuccessor(
             @Mixin GenesisOption genesis,
             @Mixin ProposedChanges changes,
-            @Option(names = "--has-retired-keys", description = "With --recover: the members still have the retired signing keys that the restart needs.")
+            @Option(
+                            names = "--has-retired-keys",
+                            description =
+                                    "With --recover: the members still have the retired signing keys that the restart needs.")
                     boolean hasRetiredKeys,
             @Option(names = "--output", required = true, paramLabel = "FILE") Path output)
             throws IOException {
@@ -108,8 +111,9 @@ public final class ConfigurationCommand {
         Configuration successor = changes.createSuccessor(chain);
         String problem = SuccessorCheck.findRetiredKeyProblem(chain, successor);
         if (problem != null && !hasRetiredKeys) {
-            throw new FormatException(problem
-                    + ". Add a report or archive of a later epoch, or have those members find their keys and give --has-retired-keys");
+            throw new FormatException(
+                    problem
+                            + ". Add a report or archive of a later epoch, or have those members find their keys and give --has-retired-keys");
         }
         printChanges(chain, successor);
         ProposalFile.prepareOutput(output);
@@ -259,7 +263,10 @@ public final class ConfigurationCommand {
             @Mixin ClientMixin clientOptions,
             @Option(names = "--wait", description = "Also wait until the added members have caught up and vote.")
                     boolean waitsForNewcomers,
-            @Option(names = "--save-only", description = "Only write the successor to configurations.json, so that a disaster recovery can follow it.")
+            @Option(
+                            names = "--save-only",
+                            description =
+                                    "Only write the successor to configurations.json, so that a disaster recovery can follow it.")
                     boolean savesOnly,
             @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of sign.") List<Path> files)
             throws IOException, VerificationException, InterruptedException, TimeoutException {
@@ -282,16 +289,16 @@ public final class ConfigurationCommand {
             }
             Duration timeout = clientOptions.getTimeout(ClientOptions.DEFAULT.timeout());
             try {
-            if (activation.hasNewcomers()) {
-                activation.announce(client, timeout);
-                // The newcomers join with this file.
-                GenesisFile.writeSuccessors(
-                        genesis.getFile(),
-                        chain.extendAll(client.getConfigurations().getSuccessors()));
-            }
-            if (waitsForNewcomers || !activation.hasNewcomers()) {
-                activation.activate(client, timeout);
-            }
+                if (activation.hasNewcomers()) {
+                    activation.announce(client, timeout);
+                    // The newcomers join with this file.
+                    GenesisFile.writeSuccessors(
+                            genesis.getFile(),
+                            chain.extendAll(client.getConfigurations().getSuccessors()));
+                }
+                if (waitsForNewcomers || !activation.hasNewcomers()) {
+                    activation.activate(client, timeout);
+                }
             } catch (TimeoutException | UnavailableException e) {
                 saveForRecovery(genesis, chain, activation, client);
                 throw e;
@@ -308,7 +315,8 @@ public final class ConfigurationCommand {
      * A signature is final, so the recovery of a stopped shard must follow the successor. A node submits what it finds in configurations.json
      * without the checks of {@link Activation}, so a successor that needs them is saved only on request.
      */
-    private void saveForRecovery(GenesisOption genesis, ConfigurationChain chain, Activation activation, AuditLogClient client)
+    private void saveForRecovery(
+            GenesisOption genesis, ConfigurationChain chain, Activation activation, AuditLogClient client)
             throws IOException {
         if (StatusCommand.fetchShards(client).stream().allMatch(ShardStatus::available)) {
             return;
@@ -361,7 +369,8 @@ public final class ConfigurationCommand {
             printWarning(keyProblem);
         }
         for (RecoveryPoint point : successor.extension().recoveryPoints()) {
-            MemberSet newcomers = new VoterChange(chain.getConfiguration(point.block().epoch()), successor).getJoining();
+            MemberSet newcomers =
+                    new VoterChange(chain.getConfiguration(point.block().epoch()), successor).getJoining();
             if (!newcomers.isEmpty()) {
                 printWarning("members " + newcomers + " join after the recovery point of shard " + point.shard()
                         + ", which takes no append until their nodes have caught up");

@@ -1,18 +1,15 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.format.Snapshot;
-import org.balvane.auditlog.ledger.LedgerState;
-import java.nio.file.FileSystemException;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.format.ClientId;
@@ -23,10 +20,13 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.LogStore;
@@ -150,7 +150,8 @@ public final class MemberCommand {
             throws IOException {
         ConfigurationChain chain = genesis.readChain();
         ClientId client = member.findClient(chain.getNewest(), number);
-        if (chain.getNewest().revokedClients().contains(client) || isRevokedInOwnLog(member.getDirectory(), chain, client)) {
+        if (chain.getNewest().revokedClients().contains(client)
+                || isRevokedInOwnLog(member.getDirectory(), chain, client)) {
             throw new FormatException(
                     "client " + number + " of member " + client.member() + " is revoked; choose another number");
         }
@@ -175,8 +176,10 @@ public final class MemberCommand {
         PublicKey adminKey = chain.getNewest().members().get(client.member()).adminKey();
         if (IntStream.range(0, chain.getEpoch())
                 .mapToObj(epoch -> chain.getConfiguration(epoch).members())
-                .anyMatch(members -> client.member() < members.size() && !members.get(client.member()).adminKey().equals(adminKey))) {
-            printWarning("member " + client.member() + " has had another admin key, and a number that was revoked under it stays revoked;"
+                .anyMatch(members -> client.member() < members.size()
+                        && !members.get(client.member()).adminKey().equals(adminKey))) {
+            printWarning("member " + client.member()
+                    + " has had another admin key, and a number that was revoked under it stays revoked;"
                     + " if the nodes refuse this client, issue another number");
         }
         if (!member.getDirectory().hasCompleteClientRecords()) {
@@ -187,11 +190,14 @@ public final class MemberCommand {
     }
 
     /** A revocation outlasts the admin key and the member that signed it. Only a directory that also holds a node's data can show one. */
-    private static boolean isRevokedInOwnLog(MemberDirectory directory, ConfigurationChain chain, ClientId client) throws IOException {
+    private static boolean isRevokedInOwnLog(MemberDirectory directory, ConfigurationChain chain, ClientId client)
+            throws IOException {
         for (int shard = 0; shard < chain.getNewest().shardCount(); shard++) {
             try {
-                Snapshot snapshot = DataDirectory.open(directory.readDataDirectory(shard)).readSealedEnd();
-                if (snapshot != null && LedgerState.restore(chain, shard, snapshot).isRevokedByMember(client)) {
+                Snapshot snapshot =
+                        DataDirectory.open(directory.readDataDirectory(shard)).readSealedEnd();
+                if (snapshot != null
+                        && LedgerState.restore(chain, shard, snapshot).isRevokedByMember(client)) {
                     return true;
                 }
             } catch (FileSystemException | FormatException | VerificationException _) {

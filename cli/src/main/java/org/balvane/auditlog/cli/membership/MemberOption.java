@@ -1,15 +1,15 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.ConfigurationChain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import picocli.CommandLine.Option;
@@ -49,7 +49,9 @@ public final class MemberOption {
         Set<PublicKey> keys = getDirectory().readAdminKeys().keySet();
         Configuration previous = chain.getConfiguration(Math.max(0, chain.getEpoch() - 1));
         MemberSet leaving = previous.getVoters().subtract(chain.getNewest().getVoters());
-        return leaving.filter(member -> keys.contains(previous.members().get(member).adminKey())).isEmpty()
+        return leaving.filter(member ->
+                                keys.contains(previous.members().get(member).adminKey()))
+                        .isEmpty()
                 ? chain.getNewest()
                 : previous;
     }

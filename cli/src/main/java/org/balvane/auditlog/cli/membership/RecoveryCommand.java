@@ -1,9 +1,5 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.node.LostBranch;
-import org.balvane.auditlog.storage.LostBranchFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,19 +8,23 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.custody.CatalogRebuilder;
 import org.balvane.auditlog.custody.FragmentInventory;
 import org.balvane.auditlog.custody.FragmentStore;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.node.LostBranch;
 import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.node.SigningKeys;
 import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.LostBranchFiles;
 import org.balvane.auditlog.storage.RestartFiles;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
@@ -136,20 +136,23 @@ public final class RecoveryCommand {
         SurvivingLog stored = readOwnLog(node, chain);
         boolean isLost = stored != null && isOnLostBranch(stored.snapshot().header(), chain, point);
         SurvivingLog own = isLost ? null : stored;
-        SurvivingLog reported = own == null || point.block().isAfter(own.getTip())
-                ? findPointLog(reportDirectory, chain, point)
-                : null;
+        SurvivingLog reported =
+                own == null || point.block().isAfter(own.getTip()) ? findPointLog(reportDirectory, chain, point) : null;
         SurvivingLog start = reported != null ? reported : own;
         String expectedReport = "--reports with a report of shard " + point.shard() + " that reaches height "
                 + point.block().height() + " of term " + point.block().term();
         if (start == null) {
-            throw new FormatException("this node has no log" + (isLost ? " that the recovery keeps" : "") + ", so it needs " + expectedReport);
+            throw new FormatException("this node has no log" + (isLost ? " that the recovery keeps" : "")
+                    + ", so it needs " + expectedReport);
         }
         checkOwnLog(start, point, epoch);
-        int startEpoch = LedgerState.restore(chain, settings.shard(), start.snapshot()).getConfigurations().getEpoch();
+        int startEpoch = LedgerState.restore(chain, settings.shard(), start.snapshot())
+                .getConfigurations()
+                .getEpoch();
         checkSigningKeys(node, chain, Math.max(startEpoch, point.block().epoch()));
         if (point.block().isAfter(start.getTip())) {
-            printWarning("this copy ends before the recovery point, so the node waits for one that has it; expected " + expectedReport);
+            printWarning("this copy ends before the recovery point, so the node waits for one that has it; expected "
+                    + expectedReport);
         }
         if (isLost) {
             printWarning("this copy is on a branch that the recovery does not keep, so its end moves to lost-branches");
@@ -196,8 +199,9 @@ public final class RecoveryCommand {
             if (configuration.isVoter(settings.member())
                     && !keys.contains(
                             configuration.members().get(settings.member()).signingKey())) {
-                throw new FormatException(directory + " lacks the key of epoch " + epoch
- + ", with which a quorum must close that epoch; restore it, or start the node without this command");
+                throw new FormatException(
+                        directory + " lacks the key of epoch " + epoch
+                                + ", with which a quorum must close that epoch; restore it, or start the node without this command");
             }
         }
     }
@@ -213,8 +217,8 @@ public final class RecoveryCommand {
         }
     }
 
-    private @Nullable SurvivingLog findPointLog(@Nullable Path reportDirectory, ConfigurationChain chain, RecoveryPoint point)
-            throws IOException {
+    private @Nullable SurvivingLog findPointLog(
+            @Nullable Path reportDirectory, ConfigurationChain chain, RecoveryPoint point) throws IOException {
         try (Stream<Path> files = reportDirectory == null ? Stream.empty() : Files.list(reportDirectory)) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
                 try {

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.jspecify.annotations.Nullable;
 
 /** A signature cannot be withdrawn, so a successor that no shard could ever activate is refused before anybody signs. */
 final class SuccessorCheck {
@@ -54,12 +54,19 @@ final class SuccessorCheck {
         for (RecoveryPoint point : successor.extension().recoveryPoints()) {
             for (int epoch = point.block().epoch(); epoch < newest.epoch(); epoch++) {
                 Configuration earlier = chain.getConfiguration(epoch);
-                MemberSet retired = earlier.getVoters().filter(member -> !newest.isVoter(member)
-                        || !earlier.members().get(member).signingKey().equals(newest.members().get(member).signingKey()));
-                int missingCount = earlier.getQuorum() - earlier.getVoters().subtract(retired).size();
+                MemberSet retired = earlier.getVoters()
+                        .filter(member -> !newest.isVoter(member)
+                                || !earlier.members()
+                                        .get(member)
+                                        .signingKey()
+                                        .equals(newest.members().get(member).signingKey()));
+                int missingCount = earlier.getQuorum()
+                        - earlier.getVoters().subtract(retired).size();
                 if (missingCount > 0) {
-                    return "shard " + point.shard() + " restarts from epoch " + point.block().epoch() + ", so at least "
-                            + missingCount + " of members " + retired + " must run nodes with their signing keys of epoch "
+                    return "shard " + point.shard() + " restarts from epoch "
+                            + point.block().epoch() + ", so at least "
+                            + missingCount + " of members " + retired
+                            + " must run nodes with their signing keys of epoch "
                             + epoch + ", which later epochs have retired";
                 }
             }

@@ -71,8 +71,9 @@ record SurvivorReport(int shard, @Nullable SurvivingLog log, FragmentInventory f
         Snapshot certified = logs.stream()
                 .map(SurvivingLog::snapshot)
                 .max(Comparator.comparing(snapshot -> snapshot.header().computeId(), BlockId.ORDER))
-                .orElseThrow(() ->
-                        new FormatException("no report of shard " + shard + " has a checkpoint" + (chain.findRecoveryEpoch(shard) == 0 ? "" : " that the earlier recoveries keep") + "; import an archive"));
+                .orElseThrow(() -> new FormatException("no report of shard " + shard + " has a checkpoint"
+                        + (chain.findRecoveryEpoch(shard) == 0 ? "" : " that the earlier recoveries keep")
+                        + "; import an archive"));
         SurvivingLog highest = Collections.max(logs, Comparator.comparing(SurvivingLog::getTip, BlockId.ORDER));
         List<Hash> roots = Stream.concat(
                         Stream.of(certified.header()),

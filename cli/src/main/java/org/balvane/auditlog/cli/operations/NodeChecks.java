@@ -1,8 +1,5 @@
 package org.balvane.auditlog.cli.operations;
 
-import org.balvane.auditlog.storage.SegmentFiles;
-import org.balvane.auditlog.format.Configuration;
-import org.balvane.auditlog.transport.tls.EpochTrust;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -12,6 +9,7 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.custody.FragmentStore;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
@@ -24,8 +22,10 @@ import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.DirectWriteCheck;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import org.balvane.auditlog.transport.tls.Identity;
 
 /** Checks the files that one node.toml names, without disturbing a node that runs on them. */
@@ -127,12 +127,16 @@ final class NodeChecks {
         int activeEpoch = readActiveEpoch();
         for (int epoch = chain.getEpoch(); epoch >= activeEpoch; epoch--) {
             Configuration configuration = chain.getConfiguration(epoch);
-            if (isOwnEpoch(configuration) && !keys.contains(configuration.members().get(settings.member()).signingKey())) {
-                throw new FormatException(directory + " lacks the signing key of member " + settings.member() + " in epoch "
-                        + epoch
-                        + (epoch == chain.getEpoch()
-                                ? "; after a key rotation, " + GenesisFile.SUCCESSORS_FILE_NAME + " must be beside the genesis file"
-                                : "; the node needs it until its shard has activated epoch " + (epoch + 1)));
+            if (isOwnEpoch(configuration)
+                    && !keys.contains(
+                            configuration.members().get(settings.member()).signingKey())) {
+                throw new FormatException(
+                        directory + " lacks the signing key of member " + settings.member() + " in epoch "
+                                + epoch
+                                + (epoch == chain.getEpoch()
+                                        ? "; after a key rotation, " + GenesisFile.SUCCESSORS_FILE_NAME
+                                                + " must be beside the genesis file"
+                                        : "; the node needs it until its shard has activated epoch " + (epoch + 1)));
             }
         }
         return directory
@@ -152,7 +156,9 @@ final class NodeChecks {
         Path directory = file.resolveSibling(settings.dataDirectory());
         try {
             return SegmentFiles.isDataDirectory(directory)
-                    ? Math.min(chain.getEpoch(), DataDirectory.open(directory).readSuccessors().getLastEpoch())
+                    ? Math.min(
+                            chain.getEpoch(),
+                            DataDirectory.open(directory).readSuccessors().getLastEpoch())
                     : chain.getEpoch();
         } catch (FileSystemException | FormatException _) {
             // The check of the data names the cause.

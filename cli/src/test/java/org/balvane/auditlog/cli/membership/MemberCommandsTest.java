@@ -1,15 +1,7 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.LogSpan;
-import org.balvane.auditlog.format.FormatException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.balvane.auditlog.format.ExpectedFailure;
-import org.balvane.auditlog.format.Ed25519;
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.BlockId;
-import org.balvane.auditlog.format.RecoveryPoint;
-import org.balvane.auditlog.format.ConfigurationExtension;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
 
 import java.nio.file.Files;
@@ -23,11 +15,19 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ConfigurationExtension;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -333,7 +333,8 @@ class MemberCommandsTest {
                 .resolve(GenesisFile.read(genesis).getNewestHash().toString());
         Files.createSymbolicLink(record, record);
         Path proposal = directory.resolve("p.json");
-        String output = runCommand(0, "configuration", "propose", "--genesis", genesis, "--revoke=0:5", "--output", proposal);
+        String output =
+                runCommand(0, "configuration", "propose", "--genesis", genesis, "--revoke=0:5", "--output", proposal);
         Path endorsed = directory.resolve("endorsed.json");
 
         runCommand(
@@ -351,10 +352,24 @@ class MemberCommandsTest {
         ConfigurationChain chain = GenesisFile.read(genesis);
         GenesisFile.writeSuccessors(
                 genesis,
-                extendChain(chain, ProposedChanges.ofMembers(List.of(createMember(4)), List.of(0)).createSuccessor(chain)));
+                extendChain(
+                        chain,
+                        ProposedChanges.ofMembers(List.of(createMember(4)), List.of(0))
+                                .createSuccessor(chain)));
 
-        assertThat(ClientConfig.read(directory.resolve("ward/client.toml")).getHomeMember()).isZero();
-        runCommand(0, "revocation", "sign", "--genesis", genesis, "--directory", home, "--number=5", "--output", directory.resolve("r.json"));
+        assertThat(ClientConfig.read(directory.resolve("ward/client.toml")).getHomeMember())
+                .isZero();
+        runCommand(
+                0,
+                "revocation",
+                "sign",
+                "--genesis",
+                genesis,
+                "--directory",
+                home,
+                "--number=5",
+                "--output",
+                directory.resolve("r.json"));
     }
 
     @Test
@@ -367,11 +382,20 @@ class MemberCommandsTest {
             assertThat(SuccessorCheck.findRetiredKeyProblem(chain, recovery)).isNull();
             List<Member> members = new ArrayList<>(chain.getNewest().members());
             Member old = members.get(member);
-            members.set(member, new Member(old.name(), old.adminKey(), Ed25519.generate().getPublicKey(), old.tlsAuthority(), old.addresses()));
-            chain = extendChain(chain, new Configuration(member + 1, chain.getNewestHash(), 1, members, List.of(), List.of()));
+            members.set(
+                    member,
+                    new Member(
+                            old.name(),
+                            old.adminKey(),
+                            Ed25519.generate().getPublicKey(),
+                            old.tlsAuthority(),
+                            old.addresses()));
+            chain = extendChain(
+                    chain, new Configuration(member + 1, chain.getNewestHash(), 1, members, List.of(), List.of()));
         }
 
-        assertThat(SuccessorCheck.findRetiredKeyProblem(chain, recovery)).contains("at least 1 of members [0, 1]", "keys of epoch 0");
+        assertThat(SuccessorCheck.findRetiredKeyProblem(chain, recovery))
+                .contains("at least 1 of members [0, 1]", "keys of epoch 0");
     }
 
     @Test

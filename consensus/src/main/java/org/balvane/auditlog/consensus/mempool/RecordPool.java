@@ -1,11 +1,11 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import java.util.function.BiPredicate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.RecordOffer;
@@ -89,7 +89,12 @@ public final class RecordPool {
     private final BiPredicate<LedgerState, ControlRecord> isWithheld;
 
     /** {@code isWithheld} selects the valid records that this node neither proposes nor expects after a state. */
-    public RecordPool(Context context, BlockTree tree, VoteJournal votes, InclusionTimers timers, BiPredicate<LedgerState, ControlRecord> isWithheld) {
+    public RecordPool(
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            InclusionTimers timers,
+            BiPredicate<LedgerState, ControlRecord> isWithheld) {
         this.isWithheld = isWithheld;
         this.context = context;
         this.tree = tree;

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.LedgerVersion;
+import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.UpgradeConsent;
 import org.balvane.auditlog.ledger.UpgradeTally;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,8 @@ final class UpgradeVoter {
         if (offer != null && context.config.upgradeConsent().get().version() < offer.version()) {
             tally = null;
             sentOffer = null;
-            context.broadcast(new RecordOffer(new LedgerUpgrade(offer.epoch(), offer.version() - 1, MemberSignatures.EMPTY)));
+            context.broadcast(
+                    new RecordOffer(new LedgerUpgrade(offer.epoch(), offer.version() - 1, MemberSignatures.EMPTY)));
         }
     }
 

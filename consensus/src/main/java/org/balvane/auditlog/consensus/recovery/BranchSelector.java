@@ -1,25 +1,26 @@
 package org.balvane.auditlog.consensus.recovery;
 
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.PrepareCertificate;
-import org.balvane.auditlog.format.Election;
-import org.balvane.auditlog.ledger.LedgerState;
-import org.balvane.auditlog.consensus.message.TermProof;
-import org.balvane.auditlog.format.CertifiedHeader;
-import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.CertifiedRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Status;
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
-import org.balvane.auditlog.consensus.safety.BlockTree;
-import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Arrays;
+
 /**
  * Keeps this node on the branch that the disaster recoveries of its shard have continued. The branch that one has lost still has valid
  * signatures, and late survivors and liars offer it.
@@ -81,7 +82,9 @@ public final class BranchSelector {
     boolean isLockCurrent() {
         BlockHeader newest = head.getHeader();
         PrepareCertificate lock = votes.get().lock();
-        return !hasOrder || known.isRetained(newest) || (lock != null && !newest.computeId().isAfter(lock.block()));
+        return !hasOrder
+                || known.isRetained(newest)
+                || (lock != null && !newest.computeId().isAfter(lock.block()));
     }
 
     public void recordStatus(int sender, Status status) {
@@ -136,7 +139,8 @@ public final class BranchSelector {
      * and none that end the epoch, since either would split the quorum between two branches.
      */
     private boolean mayBeKept(BlockHeader unconfirmed) {
-        if (unconfirmed.height() <= tree.getRootHeight() && !unconfirmed.computeId().isAfter(tree.getRoot().getId())) {
+        if (unconfirmed.height() <= tree.getRootHeight()
+                && !unconfirmed.computeId().isAfter(tree.getRoot().getId())) {
             return true;
         }
         int recoveryEpoch = known.findExcludingEpoch(unconfirmed);
@@ -153,7 +157,8 @@ public final class BranchSelector {
                     && parent.block().term() < restartTerm
                     && !unconfirmed.computeId().isAfter(parent.block());
         }
-        boolean leavesEpoch = unconfirmed.epoch() > context.getEpoch() || unconfirmed.handover() == Handover.CONFIGURATION;
+        boolean leavesEpoch =
+                unconfirmed.epoch() > context.getEpoch() || unconfirmed.handover() == Handover.CONFIGURATION;
         MemberSet waitingVoters = context.getCommittee()
                 .getVoters()
                 .filter(member -> member == context.self || peerEpochs[member] < recoveryEpoch);
@@ -167,8 +172,10 @@ public final class BranchSelector {
     /** Returns whether the chain of {@code range} cannot hold {@code own}. */
     private static boolean contradicts(CertifiedRange range, BlockHeader own) {
         return range.getHeaders().stream()
-                .anyMatch(header -> (header.term() > own.term() && header.leadership().startHeight() <= own.height())
-                        || (header.height() == own.height() + 1 && !header.parentHash().equals(own.computeHash())));
+                .anyMatch(header ->
+                        (header.term() > own.term() && header.leadership().startHeight() <= own.height())
+                                || (header.height() == own.height() + 1
+                                        && !header.parentHash().equals(own.computeHash())));
     }
 
     private void reportLoss() {

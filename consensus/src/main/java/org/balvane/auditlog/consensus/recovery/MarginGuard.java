@@ -1,15 +1,16 @@
 package org.balvane.auditlog.consensus.recovery;
 
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.ControlRecord;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.ledger.LedgerState;
-import org.balvane.auditlog.consensus.safety.BlockTree;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
-import java.util.stream.IntStream;
-import java.util.List;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.ledger.LedgerState;
+
 /**
  * Withholds the activation of a pending change that would leave the coded history without its margin, which the ledger allows after 7 days. A
  * signed change cannot be withdrawn, so it does activate once a quorum has signed the way out: a further change of the voters, or a recovery.
@@ -39,7 +40,8 @@ public final class MarginGuard {
         return branches.getConfigurations().getEpoch() > pending.configuration().epoch()
                 || context.verify(
                         sender,
-                        () -> branches.addConfigurations(branches.getConfigurations().extendAll(List.of(pending, successor))));
+                        () -> branches.addConfigurations(
+                                branches.getConfigurations().extendAll(List.of(pending, successor))));
     }
 
     /** Returns whether this node keeps {@code record} out of the child of {@code parent}. */
@@ -51,7 +53,8 @@ public final class MarginGuard {
     public boolean isBlockWithheld(LedgerState parent, Block block) {
         return parent.getPendingConfiguration() != null
                 && block.payload().records().stream().anyMatch(record -> isRecordWithheld(parent, record))
-                && peers.selectNewestHolders(block.header().computeId()).size() <= context.getCommittee().getFaultLimit();
+                && peers.selectNewestHolders(block.header().computeId()).size()
+                        <= context.getCommittee().getFaultLimit();
     }
 
     private boolean isWaived(LedgerState state) {
@@ -59,7 +62,8 @@ public final class MarginGuard {
         int pendingEpoch = state.getConfigurations().getEpoch() + 1;
         return IntStream.rangeClosed(pendingEpoch + 1, known.getEpoch())
                 .mapToObj(known::getConfiguration)
-                .anyMatch(later -> !later.getVoters().equals(known.getConfiguration(pendingEpoch).getVoters())
+                .anyMatch(later -> !later.getVoters()
+                                .equals(known.getConfiguration(pendingEpoch).getVoters())
                         || later.extension().findRecoveryPoint(context.config.shard()) != null);
     }
 }

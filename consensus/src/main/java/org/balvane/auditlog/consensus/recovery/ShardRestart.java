@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.recovery;
 
-import org.balvane.auditlog.format.MemberSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.RecoveryPoint;
@@ -86,7 +86,8 @@ public final class ShardRestart {
             certifyBase(point.block());
         } else if (recovery.hasHeardQuorum() && branches.isLockCurrent()) {
             // Once the shard has left this epoch, no quorum answers from it, so an old order has no effect.
-            terms.enterWithoutProof(branches.getConfigurations().computeRestartTerm(point.shard(), order.configuration().epoch()));
+            terms.enterWithoutProof(branches.getConfigurations()
+                    .computeRestartTerm(point.shard(), order.configuration().epoch()));
             votes.trustBlankDisk();
             votes.allowWrites();
             supportRoot();
@@ -137,7 +138,8 @@ public final class ShardRestart {
         Signer signer = context.findSigner(context.getCommittee().configuration());
         BlockId root = tree.getRoot().getId();
         MemberSet requesters = context.getOtherVoters()
-                .filter(member -> baseVotes.containsKey(member) && baseVotes.get(member).block().equals(root));
+                .filter(member -> baseVotes.containsKey(member)
+                        && baseVotes.get(member).block().equals(root));
         if (signer != null
                 && !requesters.isEmpty()
                 && !branches.getConfigurations().isRetained(tree.getRoot().getHeader())

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.consensus.replica;
 
-import org.balvane.auditlog.consensus.recovery.MarginGuard;
-import org.balvane.auditlog.consensus.recovery.BranchSelector;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -87,7 +85,9 @@ import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.progress.StageMeter;
 import org.balvane.auditlog.consensus.progress.VoteDelayMeter;
 import org.balvane.auditlog.consensus.read.FreshnessCheck;
+import org.balvane.auditlog.consensus.recovery.BranchSelector;
 import org.balvane.auditlog.consensus.recovery.Learner;
+import org.balvane.auditlog.consensus.recovery.MarginGuard;
 import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.recovery.ShardRestart;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -271,7 +271,16 @@ public final class Replica {
                 new EarlyBlocks(context, votes, receiver));
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
         stragglers = new StragglerDetector(context, peers, progress, estimator, tree, votes, head, committer, timeouts);
-        stateSync = new StateSync(context, peers, estimator, tree, votes, head, committer, dissemination::isReceiving, branches::admitSnapshot);
+        stateSync = new StateSync(
+                context,
+                peers,
+                estimator,
+                tree,
+                votes,
+                head,
+                committer,
+                dissemination::isReceiving,
+                branches::admitSnapshot);
 
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
         prepareVoter = new PrepareVoter(
@@ -285,7 +294,8 @@ public final class Replica {
         checkpointVoter = new CheckpointVoter(
                 context, tree, head, checkpointTally, escrowTally, () -> progress.getPeers(PeerState.CURRENT));
         terms = new TermKeeper(context, peers, tree, votes, head, status::probe, this::onTermChange);
-        recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status, branches);
+        recovery = new Recovery(
+                context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status, branches);
         lottery = new CandidateLottery(context, tree, votes, head, convictions, timeouts);
         elector = new Elector(
                 context,
@@ -640,7 +650,8 @@ public final class Replica {
             case RecoveryRequest request -> recovery.onRequest(sender, request);
             case RecoveryReply reply -> {
                 branches.recordStatus(sender, reply.status());
-                if (branches.admitCheckpoint(sender, reply.checkpoint()) && branches.admitProof(sender, reply.proof())) {
+                if (branches.admitCheckpoint(sender, reply.checkpoint())
+                        && branches.admitProof(sender, reply.proof())) {
                     recovery.onReply(sender, reply);
                 }
             }
@@ -654,7 +665,10 @@ public final class Replica {
                     stateSync.onRange(sender, ranged);
                 } else {
                     // If the shard has kept these blocks, a snapshot gets past them.
-                    stateSync.onHistoryMissing(sender, new HistoryMissing(ranged.range().getHeaders().getFirst().height()));
+                    stateSync.onHistoryMissing(
+                            sender,
+                            new HistoryMissing(
+                                    ranged.range().getHeaders().getFirst().height()));
                 }
             }
             case PayloadReply reply -> {

@@ -1,9 +1,9 @@
 package org.balvane.auditlog.consensus.safety;
 
-import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Block;

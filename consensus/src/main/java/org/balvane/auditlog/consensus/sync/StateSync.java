@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +25,7 @@ import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.ledger.LedgerState;
 
 /**
  * Fetches what dissemination did not deliver: headers, certified ranges, whole payloads and snapshots. Its parts decide

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.relay;
 
-import org.balvane.auditlog.format.Revocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.jspecify.annotations.Nullable;
 

@@ -42,7 +42,8 @@ final class RecordAdmission {
             SignedConfiguration signed = Decoder.decode(encodedConfiguration, SignedConfiguration::readFrom);
             ConfigurationChain active = state.getConfigurations();
             SignedConfiguration pending = state.getPendingConfiguration();
-            if (pending != null && signed.configuration().epoch() == pending.configuration().epoch() + 1) {
+            if (pending != null
+                    && signed.configuration().epoch() == pending.configuration().epoch() + 1) {
                 // It may release the pending change.
                 var _ = active.extendAll(List.of(pending, signed));
                 return Optional.of(signed);

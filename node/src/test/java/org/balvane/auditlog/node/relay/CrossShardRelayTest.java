@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.relay;
 
-import org.balvane.auditlog.format.ClientId;
-import org.balvane.auditlog.format.Revocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,9 +7,11 @@ import java.util.List;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Revocation;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.ledger.TestChain;

@@ -1,21 +1,20 @@
 package org.balvane.auditlog.testkit.membership;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
-import org.balvane.auditlog.testkit.ProposalSigning;
-import org.balvane.auditlog.storage.SegmentFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.ProposalSigning;
 import org.balvane.auditlog.testkit.RecoveryRunbook;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,12 +126,20 @@ class DisasterRecoveryIT {
     void lateSurvivorMovesItsBranchAsideAndARevocationStays() throws Exception {
         appendEntries("archived");
         Path archive = directory.resolve("archive");
-        runSuccessfully("archive", "--genesis", genesis, "--archive", archive, getMember(0).getDataDirectory(0));
+        runSuccessfully(
+                "archive",
+                "--genesis",
+                genesis,
+                "--archive",
+                archive,
+                getMember(0).getDataDirectory(0));
         Path stolen = directory.resolve("stolen/client.toml");
         Path revocation = directory.resolve("revocation.json");
         Path home = getMember(1).path();
-        runSuccessfully("member", "client", "--genesis", genesis, "--directory", home, "--number=7", "--output", stolen);
-        runSuccessfully("revocation", "sign", "--genesis", genesis, "--directory", home, "--number=7", "--output", revocation);
+        runSuccessfully(
+                "member", "client", "--genesis", genesis, "--directory", home, "--number=7", "--output", stolen);
+        runSuccessfully(
+                "revocation", "sign", "--genesis", genesis, "--directory", home, "--number=7", "--output", revocation);
         runSuccessfully("revocation", "submit", "--client", getMember(1).getClientFile(), revocation);
         Path lost = appendEntries("lost");
         runSuccessfully("read", "--client", getMember(3).getClientFile(), "--shard=0", "--node=3", "--receipts", lost);
@@ -143,15 +150,27 @@ class DisasterRecoveryIT {
         runbook.startNodes(cluster.selectNodes(node -> node.member() != 3));
         Path after = appendEntries("after");
         Path survivor = getMember(3).getDataDirectory(0);
-        assertThat(Auditlog.run("archive", "--genesis", genesis, "--archive", archive, survivor).expectExitCode(3).errors())
+        assertThat(Auditlog.run("archive", "--genesis", genesis, "--archive", archive, survivor)
+                        .expectExitCode(3)
+                        .errors())
                 .contains("beyond the point of the disaster recovery");
 
         runbook.startNodes(cluster.selectNodes(node -> node.member() == 3));
 
-        assertThat(Auditlog.run("read", "--client", stolen, "--shard=0", "--timeout=3").errors()).contains("revoked");
+        assertThat(Auditlog.run("read", "--client", stolen, "--shard=0", "--timeout=3")
+                        .errors())
+                .contains("revoked");
         runSuccessfully("read", "--client", getMember(3).getClientFile(), "--shard=0", "--node=3", "--receipts", after);
         assertThat(Auditlog.run(
-                                "prove", "inclusion", "--client", getMember(0).getClientFile(), "--shard=0", "--index=150", "--receipts", lost, "--timeout=5")
+                                "prove",
+                                "inclusion",
+                                "--client",
+                                getMember(0).getClientFile(),
+                                "--shard=0",
+                                "--index=150",
+                                "--receipts",
+                                lost,
+                                "--timeout=5")
                         .expectExitCode(1)
                         .errors())
                 .contains("proof of a loss");
@@ -167,7 +186,13 @@ class DisasterRecoveryIT {
     void receiptOfAKeptEntryIsRenewed() throws Exception {
         appendEntries("archived");
         Path archive = directory.resolve("archive");
-        runSuccessfully("archive", "--genesis", genesis, "--archive", archive, getMember(0).getDataDirectory(0));
+        runSuccessfully(
+                "archive",
+                "--genesis",
+                genesis,
+                "--archive",
+                archive,
+                getMember(0).getDataDirectory(0));
         Path kept = appendEntries("kept");
         runSuccessfully("read", "--client", getMember(2).getClientFile(), "--shard=0", "--node=2", "--receipts", kept);
         cluster.stop(cluster.getNodes());
@@ -177,7 +202,14 @@ class DisasterRecoveryIT {
         runbook.startNodes(cluster.selectNodes(node -> node.member() != 3));
 
         assertThat(runSuccessfully(
-                        "prove", "inclusion", "--client", getMember(0).getClientFile(), "--shard=0", "--index=150", "--receipts", kept))
+                        "prove",
+                        "inclusion",
+                        "--client",
+                        getMember(0).getClientFile(),
+                        "--shard=0",
+                        "--index=150",
+                        "--receipts",
+                        kept))
                 .contains("index 150");
     }
 
@@ -186,7 +218,13 @@ class DisasterRecoveryIT {
     void recoveryFollowsAnUnsubmittedChangeWithoutTheHighestReporter() throws Exception {
         appendEntries("archived");
         Path archive = directory.resolve("archive");
-        runSuccessfully("archive", "--genesis", genesis, "--archive", archive, getMember(0).getDataDirectory(0));
+        runSuccessfully(
+                "archive",
+                "--genesis",
+                genesis,
+                "--archive",
+                archive,
+                getMember(0).getDataDirectory(0));
         appendEntries("reported");
         cluster.stop(cluster.getNodes());
         runbook.loseDisks(0, 1, 2);
@@ -194,9 +232,16 @@ class DisasterRecoveryIT {
             runbook.runOnNode(member, "import", archive).expectExitCode(0);
         }
         Path proposal = directory.resolve("change/proposal.json");
-        String changes = runSuccessfully("configuration", "propose", "--genesis", genesis, "--revoke=3:7", "--output", proposal);
+        String changes =
+                runSuccessfully("configuration", "propose", "--genesis", genesis, "--revoke=3:7", "--output", proposal);
         List<Object> submit = new ArrayList<>(List.of(
-                "configuration", "submit", "--genesis", genesis, "--client", getMember(0).getClientFile(), "--timeout=1"));
+                "configuration",
+                "submit",
+                "--genesis",
+                genesis,
+                "--client",
+                getMember(0).getClientFile(),
+                "--timeout=1"));
         submit.addAll(ProposalSigning.signProposal(
                 genesis,
                 proposal,

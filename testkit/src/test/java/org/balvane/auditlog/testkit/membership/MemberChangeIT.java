@@ -213,7 +213,8 @@ class MemberChangeIT {
         assertThat(Auditlog.run(collect).expectExitCode(3).errors()).contains("about epoch 2");
         assertThat(inbox.resolve("signed")).isEmptyDirectory();
         // A member whose file is outdated must not get the finished ceremony.
-        collect[3] = Files.copy(genesis, Files.createDirectory(directory.resolve("outdated")).resolve("genesis.json"));
+        collect[3] = Files.copy(
+                genesis, Files.createDirectory(directory.resolve("outdated")).resolve("genesis.json"));
         assertThat(Auditlog.run(collect).expectExitCode(3).errors()).contains("saved epoch 1", "about epoch 2");
     }
 

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.Set;
 import org.balvane.auditlog.consensus.message.RecoveryReply;
 import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.RecoveryPoint;

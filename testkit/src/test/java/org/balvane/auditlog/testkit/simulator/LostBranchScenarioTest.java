@@ -1,23 +1,25 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.RecoveryPoint;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.BlockId;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.consensus.safety.VoteState;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.balvane.auditlog.consensus.safety.VoteState;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.RecoveryPoint;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** A restart from an old copy leaves a second branch with valid signatures, which the checkers would report as a fork. */
 class LostBranchScenarioTest {
     private static final int SEED_COUNT = Integer.getInteger("simulator.seeds", 12);
@@ -95,7 +97,9 @@ class LostBranchScenarioTest {
         scenario.shard.crash(6);
         MemberSet.ofAll(6).forEach(scenario.shard::wipeDisk);
         scenario.shard.replaceDisk(0, copy.copy());
-        BlockId point = Objects.requireNonNull(VoteState.decode(copy.getVoteState()).lock()).block();
+        BlockId point = Objects.requireNonNull(
+                        VoteState.decode(copy.getVoteState()).lock())
+                .block();
         SignedConfiguration order = scenario.simulation
                 .getConsortium()
                 .signRecovery(new RecoveryPoint(0, point, 0, List.of(Hash.ZERO), List.of()));

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.transport.mesh;
 
-import org.balvane.auditlog.transport.ConfigurationSender;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.transport.Acceptor;
+import org.balvane.auditlog.transport.ConfigurationSender;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Counters.Counter;

@@ -66,7 +66,8 @@ public record EpochTrust(Configuration peers, Configuration newest, List<Configu
             // A member's rights end when its removal activates, but a revocation counts once it is signed.
             Identity identity = peers.epoch() < newest.epoch() ? new TrustStore(peers).findIdentity(certificate) : null;
             if (identity instanceof Identity.Operator
-                    || (identity instanceof Identity.Client client && !newest.revokedClients().contains(client.id()))) {
+                    || (identity instanceof Identity.Client client
+                            && !newest.revokedClients().contains(client.id()))) {
                 return identity;
             }
             throw e;

@@ -1,12 +1,5 @@
 package org.balvane.auditlog.transport.mesh;
 
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.Configuration;
-import org.balvane.auditlog.format.ClientId;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
-import org.balvane.auditlog.transport.tls.EpochTrust;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.transport.TestNetwork.createRandomBytes;
@@ -16,6 +9,8 @@ import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.Purpose;
@@ -33,6 +32,7 @@ import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.mesh.TestNode.Received;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
 import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -297,7 +297,8 @@ class MeshTest {
 
         new TestNode(network, network.createEndpoint(current, authority.issueNode(0)), new MeshSettings(null, false));
 
-        waitUntil("epoch 1 is known", () -> outdated.endpoint.getConfigurations().getEpoch() == 1);
+        waitUntil(
+                "epoch 1 is known", () -> outdated.endpoint.getConfigurations().getEpoch() == 1);
         outdated.waitForPeers(0);
         assertThat(outdated.endpoint.getPeerConfiguration().epoch()).isZero();
     }
@@ -306,7 +307,8 @@ class MeshTest {
     void unknownNodeWithoutAQuorumsSignaturesIsRejected() throws Exception {
         TestNode node = startNode(1);
         CertificateAuthority authority = CertificateAuthority.create("newcomer");
-        Configuration next = network.createSuccessor(replaceFirstMember(authority), List.of()).getNewest();
+        Configuration next = network.createSuccessor(replaceFirstMember(authority), List.of())
+                .getNewest();
         ConfigurationChain forged = ConfigurationChain.fromGenesis(network.chain.getNewest(), (_, _, _) -> true)
                 .extend(new SignedConfiguration(next, network.keys.sign(next.getSignedMessage(), 4)));
 
@@ -328,7 +330,8 @@ class MeshTest {
         X509Certificate client = network.authorities.getFirst().issueClient(1).certificate();
 
         assertThat(before.authenticate(client)).isEqualTo(new Identity.Client(new ClientId(0, 1)));
-        assertThatThrownBy(() -> before.authenticate(network.authorities.getFirst().issueClient(7).certificate()))
+        assertThatThrownBy(() -> before.authenticate(
+                        network.authorities.getFirst().issueClient(7).certificate()))
                 .isInstanceOf(CertificateException.class);
         assertThatThrownBy(() -> new EpochTrust(pending, pending, List.of()).authenticate(client))
                 .isInstanceOf(CertificateException.class);
@@ -337,7 +340,14 @@ class MeshTest {
     private List<Member> replaceFirstMember(CertificateAuthority authority) {
         List<Member> members = new ArrayList<>(network.chain.getNewest().members());
         Member old = members.getFirst();
-        members.set(0, new Member("newcomer", old.adminKey(), old.signingKey(), authority.getEncodedCertificate(), old.addresses()));
+        members.set(
+                0,
+                new Member(
+                        "newcomer",
+                        old.adminKey(),
+                        old.signingKey(),
+                        authority.getEncodedCertificate(),
+                        old.addresses()));
         return members;
     }
 
