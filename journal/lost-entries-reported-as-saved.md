@@ -10,6 +10,9 @@
 | A lookup was "provably complete" | Lookups ignored recovery points | A recovery within the period is the omission `lost` |
 | `verify receipts` printed `LOST` for coded ranges that were not rebuilt, and exited with 0 | It was only a remark | It exits with 1, and so does the Go verifier |
 
+**A second tester (a model) broke the first fix in three ways.** The gateway ignored coded ranges that were not rebuilt; it now forgets their idempotency keys once for each recovery.
+`append` compared receipts with those ranges only before it had learned the epoch. And `--exclude-source '*'`, which users give for gaps, also hid the omission `lost`.
+
 **Options that were rejected.**
 
 - `append` could send the lost lines again by itself. But the shard may keep blocks beyond the point, so that could repeat entries, and it would overwrite the receipts that prove the loss.
@@ -19,4 +22,4 @@
 **Cost.** A gateway makes one TLS handshake a second, and can give a lost receipt for the second or two until it asks a node that has the recovery.
 An `append` that has had no receipt for 5 s asks the shard once more at its end, and waits for its timeout if the shard is down.
 
-**Tests.** `DisasterRecoveryIT`, `GatewayDisasterIT.idleGatewayNoticesTheLoss`, `CodedDisasterIT`, and `TestLostSpans` of the Go verifier.
+**Tests.** `DisasterRecoveryIT`, `GatewayDisasterIT`, `CodedDisasterIT`, and `TestLostSpans` of the Go verifier.

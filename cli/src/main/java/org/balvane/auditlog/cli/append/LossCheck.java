@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.append;
 
+import org.balvane.auditlog.format.LogSpan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -24,6 +25,10 @@ final class LossCheck {
     /** A recovery cuts off the end of the log, so it keeps all receipts of an epoch if it keeps the last. */
     private final Map<Integer, Receipt> lastReceiptsByEpoch = new ConcurrentHashMap<>();
 
+    /** The lost spans of later recoveries were not compared with each earlier receipt. */
+    private final int initialRecoveryEpoch;
+
+    private volatile long firstIndex = Long.MAX_VALUE;
     private volatile @Nullable Long lastReceiptNanos;
     private long lostCount;
     private long firstLostLine;
@@ -32,6 +37,7 @@ final class LossCheck {
     LossCheck(AuditLogClient client, int shard) {
         this.client = client;
         this.shard = shard;
+        initialRecoveryEpoch = client.getConfigurations().findRecoveryEpoch(shard);
     }
 
     /** Takes the receipts of earlier runs in input order, before any new one. */
@@ -60,8 +66,19 @@ final class LossCheck {
                             + firstLostLine + " to line " + lastLostLine
                             + ". Append those lines, and any without a receipt, again with --new");
         }
+        ConfigurationChain chain = client.getConfigurations();
         for (Receipt receipt : lastReceiptsByEpoch.values()) {
-            String loss = findLoss(receipt, client.getConfigurations());
+            for (LogSpan span : chain.listLostSpans(shard)) {
+                if (chain.findRecoveryEpoch(shard) > initialRecoveryEpoch
+                        && span.firstIndex() <= receipt.index()
+                        && span.endIndex() > firstIndex) {
+                    throw new CommandException(
+                            ExitCode.VERIFICATION_FAILED,
+                            "a disaster recovery could not rebuild " + span
+                                    + ", where this append has saved entries. Append those whose receipts have such an index again with --new");
+                }
+            }
+            String loss = findLoss(receipt, chain);
             if (loss != null) {
                 throw new CommandException(
                         ExitCode.VERIFICATION_FAILED,
@@ -88,6 +105,9 @@ final class LossCheck {
     }
 
     private void rememberReceipt(Receipt receipt) {
+        if (lastReceiptsByEpoch.isEmpty()) {
+ firstIndex = receipt.index();
+}
         lastReceiptsByEpoch.put(receipt.certified().checkpoint().epoch(), receipt);
     }
 

@@ -162,7 +162,9 @@ public final class LookupCommand implements Callable<Integer> {
                         "--member limits the lookup to the members whose entries you can open, and --sealing-directory adds identities";
                     case UNSEARCHED ->
                         "search the rest with --archive, or limit the lookup with --saved-since and --saved-until";
-                    case GAP, LOST, UNKEYED, NO_EVENT, NOT_INDEXED ->
+                    case LOST ->
+                        "once the lost entries are appended again, or all earlier receipts verify, give --exclude-source disaster-recovery";
+                    case GAP, UNKEYED, NO_EVENT, NOT_INDEXED ->
                         "--exclude-source NAME, or '*', states that the verdict does not cover those sources";
                     case AMBIGUOUS ->
                         "give --key as SERVER/Patient/ID or SYSTEM|VALUE, or --member for an id without a server; two --key options state that both are one person";

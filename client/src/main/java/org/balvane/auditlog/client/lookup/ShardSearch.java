@@ -30,7 +30,7 @@ public final class ShardSearch {
     /** An entry can be a thousand times longer once it is opened, so only this many are open at a time. */
     private static final int CHUNK_ENTRY_COUNT = 128;
 
-    /** The source whose exclusion takes the possible losses of disaster recoveries out of the scope. */
+    /** The source whose exclusion takes the possible losses of disaster recoveries out of the scope. The wildcard does not match it. */
     private static final String RECOVERY_SOURCE = "disaster-recovery";
 
     /** Finds the start of the entries that may have been saved at or after a time. */
@@ -133,7 +133,7 @@ public final class ShardSearch {
     /** The log cannot show what a recovery has lost, so each one after {@code startEpoch} and before the range's end is an omission. */
     private void reportRecoveries(int startEpoch, StartFinder finder)
             throws IOException, VerificationException, InterruptedException {
-        if (isGapSearch || omissions.isExcluded(Caveat.create(Kind.LOST, RECOVERY_SOURCE, null))) {
+        if (isGapSearch || query.excludedSources().contains(RECOVERY_SOURCE)) {
             return;
         }
         ConfigurationChain chain = configurations.get();

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Removes the receipts beyond a recovery point from the store, with the idempotency keys that lead to them. The restarted shard gives their
- * indexes and heights to other entries, and a retry must append its records again.
+ * indexes and heights to other entries, and a retry must append its records again. So must that of a record in a lost coded range.
  */
 public final class LostReceipts {
     private static final Logger LOG = LoggerFactory.getLogger(LostReceipts.class);
@@ -75,7 +75,9 @@ public final class LostReceipts {
                 receipts.scanLostRows(shard, row -> {
                     try {
                         for (Receipt receipt : row) {
-                            json.write(receipt, configurations.getChain(), output);
+if (receipts.isLost(row.getLast().certified()) || receipts.isLost(receipt)) {
+json.write(receipt, configurations.getChain(), output);
+}
                         }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
@@ -99,7 +101,7 @@ public final class LostReceipts {
     private boolean isLostImport(Bytes value) {
         Decoder decoder = new Decoder(value);
         Receipt receipt = receipts.find(decoder.readU16(), decoder.readU64());
-        return receipt != null && receipts.isLost(receipt.certified());
+        return receipt != null && receipts.isLost(receipt);
     }
 
     private boolean isLostRequest(Bytes value, List<Integer> shards) {
@@ -107,6 +109,6 @@ public final class LostReceipts {
         return Decoder.decode(value, RequestTable.Row::readFrom).positions().stream()
                 .filter(position -> shards.contains(position.shard()))
                 .map(reader::findReceipt)
-                .anyMatch(receipt -> receipt != null && receipts.isLost(receipt.certified()));
+                .anyMatch(receipt -> receipt != null && receipts.isLost(receipt));
     }
 }

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.store;
 
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.LogSpan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -148,11 +150,33 @@ public final class ReceiptStore {
                         .computeRetainedHeight(checkpoint.origin().shard(), checkpoint.epoch());
     }
 
+    /** Returns whether the log lacks the entry of {@code receipt}, because it is beyond a recovery point or in a lost coded range. */
+    boolean isLost(Receipt receipt) {
+        return isLost(receipt.certified())
+                || listUnhandledSpans(receipt.getShard()).stream()
+                        .anyMatch(span -> receipt.index() >= span.firstIndex() && receipt.index() < span.endIndex());
+    }
+
     List<Integer> findShardsWithLostReceipts() {
         return IntStream.range(0, configurations.getChain().getNewest().shardCount())
-                .filter(shard -> Stream.ofNullable(findLastCheckpoint(shard)).anyMatch(this::isLost))
+                .filter(shard -> Stream.ofNullable(findLastCheckpoint(shard)).anyMatch(this::isLost)
+                        || listUnhandledSpans(shard).stream()
+                                .anyMatch(span -> list(shard, span.firstIndex(), 1).stream().anyMatch(this::isLost)))
                 .boxed()
                 .toList();
+    }
+
+    /** The receipts in a lost range stay, since no other entry gets their indexes. So a row states which recovery was handled last. */
+    private List<LogSpan> listUnhandledSpans(int shard) {
+        ConfigurationChain chain = configurations.getChain();
+        List<LogSpan> spans = chain.listLostSpans(shard);
+        return spans.isEmpty() || chain.findRecoveryEpoch(shard) > database.findNumber(encodeRecoveryKey(shard))
+                ? spans
+                : List.of();
+    }
+
+    private static Bytes encodeRecoveryKey(int shard) {
+        return Progress.encodeKey("handled-recovery", 0, shard);
     }
 
     /** Fails if {@link LostReceipts} has work, which it can do only at a start. */
@@ -169,9 +193,10 @@ public final class ReceiptStore {
         }
     }
 
+    /** Passes each row that has a lost receipt. */
     void scanLostRows(int shard, Consumer<List<Receipt>> visitor) {
         scanRows(shard, 0, row -> {
-            if (isLost(row.getLast().certified())) {
+            if (row.stream().anyMatch(this::isLost)) {
                 visitor.accept(row);
             }
             return true;
@@ -180,13 +205,18 @@ public final class ReceiptStore {
 
     /** Deletes the checkpoints last, and in one write, because {@link #findShardsWithLostReceipts} reads them. */
     void deleteLostReceipts(int shard) {
-        scanLostRows(
-                shard,
-                row -> database.write(batch -> batch.delete(
-                        Table.RECEIPTS, encodeKey(shard, row.getLast().index()))));
-        Checkpoint last = Objects.requireNonNull(findLastCheckpoint(shard)).checkpoint();
-        long retainedHeight = configurations.getChain().computeRetainedHeight(shard, last.epoch());
-        database.deleteRange(Table.CHECKPOINTS, encodeKey(shard, retainedHeight + 1), encodeKey(shard, Long.MAX_VALUE));
+        scanLostRows(shard, row -> {
+            if (isLost(row.getLast().certified())) {
+                database.write(batch -> batch.delete(Table.RECEIPTS, encodeKey(shard, row.getLast().index())));
+            }
+        });
+        CertifiedCheckpoint last = Objects.requireNonNull(findLastCheckpoint(shard));
+        ConfigurationChain chain = configurations.getChain();
+        if (isLost(last)) {
+            long retainedHeight = chain.computeRetainedHeight(shard, last.checkpoint().epoch());
+            database.deleteRange(Table.CHECKPOINTS, encodeKey(shard, retainedHeight + 1), encodeKey(shard, Long.MAX_VALUE));
+        }
+        database.write(batch -> batch.putNumber(encodeRecoveryKey(shard), chain.findRecoveryEpoch(shard)));
     }
 
     private @Nullable CertifiedCheckpoint findLastCheckpoint(int shard) {

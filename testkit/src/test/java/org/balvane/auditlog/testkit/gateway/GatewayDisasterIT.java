@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.format.json.Toml;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
@@ -75,6 +77,47 @@ final class GatewayDisasterIT {
 
             GatewayProcess.waitUntil(
                     "the gateway exits", () -> gateway.readLog().contains("start it again"));
+        }
+    }
+
+    @Test
+    void entriesOfALostCodedRangeAreNotCalledSaved() throws Exception {
+        Path path = root.resolve("cluster");
+        Auditlog.runSuccessfully("cluster", "up", "--directory", path, "--full-copy-period=2s");
+        try (LocalCluster cluster = LocalCluster.open(path, LaunchHooks.NONE);
+                GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
+            Path client = cluster.getDirectory().getMember(1).getClientFile();
+            Path separateGenesis = Files.copy(cluster.getDirectory().getGenesisFile(), root.resolve("genesis.json"));
+            Files.writeString(client, Toml.override(Files.readString(client), "genesis = '" + separateGenesis + "'"));
+            Path input = Files.writeString(root.resolve("input"), "line\n");
+            Object[] append = {
+                "append", "--client", client, "--key=k", "--resume", "--receipts", root.resolve("receipts"), input
+            };
+            Auditlog.runSuccessfully(append);
+            String lostReceipt = waitForReceipt(gateway, "lost");
+            Path survivor = cluster.getDirectory().getMember(2).getDataDirectory(0);
+            GatewayProcess.waitUntil(
+                    "the survivor has deleted its full copies",
+                    () -> SegmentFiles.list(survivor).stream()
+                                    .allMatch(file -> file.range() == null || file.range().firstIndex() == 2)
+                            && Auditlog.runSuccessfully("status", "--json", "--client", client)
+                                    .matches("(?s).*\"coded_size\" *: *2\\b.*"));
+            RecoveryRunbook runbook = new RecoveryRunbook(cluster, root);
+            runbook.loseDisks(0, 1, 3);
+
+            runbook.restartShard(2);
+
+            Auditlog.Result resumed = Auditlog.run(append);
+            assertThat(resumed.expectExitCode(1).errors()).contains("could not rebuild");
+            GatewayProcess.waitUntil(
+                    "the gateway exits", () -> gateway.readLog().contains("start it again"));
+            gateway.kill();
+            gateway.start();
+            String newReceipt = waitForReceipt(gateway, "lost");
+            assertThat(newReceipt).isNotEqualTo(lostReceipt);
+            gateway.kill();
+            gateway.start();
+            assertThat(waitForReceipt(gateway, "lost")).isEqualTo(newReceipt);
         }
     }
 

@@ -262,7 +262,7 @@ class DisasterRecoveryIT {
         Auditlog.Result resumed = Auditlog.run(
                 "append", client, "--key=patient", "--resume", "--receipts", lost, directory.resolve("lost.txt"));
         Auditlog.Result read = Auditlog.run("read", client, "--shard=0", "--receipts", mixed);
-        Auditlog.Result lookup = Auditlog.run("lookup", client, "--key=patient");
+        Auditlog.Result lookup = Auditlog.run("lookup", client, "--key=patient", "--exclude-source=*");
 
         assertThat(List.of(resumed.exitCode(), read.exitCode(), lookup.exitCode()))
                 .containsExactly(1, 1, 2);
