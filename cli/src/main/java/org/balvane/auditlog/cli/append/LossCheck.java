@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.append;
 
-import org.balvane.auditlog.format.LogSpan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -10,6 +9,7 @@ import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.jspecify.annotations.Nullable;
@@ -106,8 +106,8 @@ final class LossCheck {
 
     private void rememberReceipt(Receipt receipt) {
         if (lastReceiptsByEpoch.isEmpty()) {
- firstIndex = receipt.index();
-}
+            firstIndex = receipt.index();
+        }
         lastReceiptsByEpoch.put(receipt.certified().checkpoint().epoch(), receipt);
     }
 

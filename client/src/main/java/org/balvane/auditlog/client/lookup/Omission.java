@@ -55,7 +55,7 @@ public record Omission(
 
         /** Returns whether {@link LookupQuery#excludedSources} can take such an omission out of the scope. */
         public boolean isOfSource() {
-            return this == GAP ||  this == UNKEYED || this == NOT_INDEXED || this == NO_EVENT;
+            return this == GAP || this == UNKEYED || this == NOT_INDEXED || this == NO_EVENT;
         }
     }
 

@@ -75,9 +75,9 @@ public final class LostReceipts {
                 receipts.scanLostRows(shard, row -> {
                     try {
                         for (Receipt receipt : row) {
-if (receipts.isLost(row.getLast().certified()) || receipts.isLost(receipt)) {
-json.write(receipt, configurations.getChain(), output);
-}
+                            if (receipts.isLost(row.getLast().certified()) || receipts.isLost(receipt)) {
+                                json.write(receipt, configurations.getChain(), output);
+                            }
                         }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.LogSpan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,9 +24,11 @@ import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.LogSpan;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.balvane.auditlog.gateway.store.Database.Table;
@@ -161,7 +161,8 @@ public final class ReceiptStore {
         return IntStream.range(0, configurations.getChain().getNewest().shardCount())
                 .filter(shard -> Stream.ofNullable(findLastCheckpoint(shard)).anyMatch(this::isLost)
                         || listUnhandledSpans(shard).stream()
-                                .anyMatch(span -> list(shard, span.firstIndex(), 1).stream().anyMatch(this::isLost)))
+                                .anyMatch(span -> list(shard, span.firstIndex(), 1).stream()
+                                        .anyMatch(this::isLost)))
                 .boxed()
                 .toList();
     }
@@ -207,14 +208,17 @@ public final class ReceiptStore {
     void deleteLostReceipts(int shard) {
         scanLostRows(shard, row -> {
             if (isLost(row.getLast().certified())) {
-                database.write(batch -> batch.delete(Table.RECEIPTS, encodeKey(shard, row.getLast().index())));
+                database.write(batch -> batch.delete(
+                        Table.RECEIPTS, encodeKey(shard, row.getLast().index())));
             }
         });
         CertifiedCheckpoint last = Objects.requireNonNull(findLastCheckpoint(shard));
         ConfigurationChain chain = configurations.getChain();
         if (isLost(last)) {
-            long retainedHeight = chain.computeRetainedHeight(shard, last.checkpoint().epoch());
-            database.deleteRange(Table.CHECKPOINTS, encodeKey(shard, retainedHeight + 1), encodeKey(shard, Long.MAX_VALUE));
+            long retainedHeight =
+                    chain.computeRetainedHeight(shard, last.checkpoint().epoch());
+            database.deleteRange(
+                    Table.CHECKPOINTS, encodeKey(shard, retainedHeight + 1), encodeKey(shard, Long.MAX_VALUE));
         }
         database.write(batch -> batch.putNumber(encodeRecoveryKey(shard), chain.findRecoveryEpoch(shard)));
     }

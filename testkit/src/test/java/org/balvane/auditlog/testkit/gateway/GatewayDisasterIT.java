@@ -1,15 +1,15 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.storage.SegmentFiles;
-import org.balvane.auditlog.format.json.Toml;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.RecoveryRunbook;
 import org.junit.jupiter.api.Test;
@@ -99,7 +99,8 @@ final class GatewayDisasterIT {
             GatewayProcess.waitUntil(
                     "the survivor has deleted its full copies",
                     () -> SegmentFiles.list(survivor).stream()
-                                    .allMatch(file -> file.range() == null || file.range().firstIndex() == 2)
+                                    .allMatch(file ->
+                                            file.range() == null || file.range().firstIndex() == 2)
                             && Auditlog.runSuccessfully("status", "--json", "--client", client)
                                     .matches("(?s).*\"coded_size\" *: *2\\b.*"));
             RecoveryRunbook runbook = new RecoveryRunbook(cluster, root);
