@@ -1,5 +1,14 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.json.GapNotice;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.index.EntryClass;
+import org.balvane.auditlog.client.seal.SpooledSeal;
+import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.client.seal.Author;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -206,6 +215,35 @@ final class EventSearchTest extends ClientTestBase {
         assertAnswer(createQuery(PATIENT, "Patient/1"), 1);
         assertAnswer(
                 createQuery(PATIENT).withSavePeriod(new Period(Instant.ofEpochSecond(200), null)), 0, Kind.UNSEARCHED);
+    }
+
+    @Test
+    void aDeclaredSourceMayLackAnyKeyButAnotherSourcesName(@TempDir Path directory) throws Exception {
+        SealingDirectory keys = new SealingDirectory(directory, Author.fromEpoch(shard.chain, 0, 1));
+        keys.createKeys("member");
+        keys.createTagSecret();
+        for (String key : List.of("database", "doors", "mrn-17", "mrn-18")) {
+            EntryClass entryClass = key.startsWith("mrn") ? EntryClass.KEYED_RECORD : EntryClass.SOURCE_RECORD;
+            Entry spooled = keys.createSealer(1).sealForSpool(createEntry(key, "text"), entryClass, null);
+            shard.addEntries(OTHER_PRODUCER, List.of(SpooledSeal.bindAuthor(spooled, keys.author().computeId())));
+        }
+        KeyRing ring = new KeyRing(List.of(keys));
+
+        assertThat(client.findMatches(createQuery("mrn-17"), ring, _ -> {}).omissions())
+                .map(Omission::source)
+                .containsExactly("database", "doors");
+        assertThat(client.findMatches(createQuery("doors"), ring, _ -> {}).omissions())
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "GAP")
+    void aGapEntryOfAProducerThatIsNoGatewayIsNoOmission() throws Exception {
+        shard.addEntries(
+                new ProducerId(1, 0, 0),
+                List.of(new GapNotice(1, "gap", "ehr", GapNotice.Cause.FILE_MISSING, 0, 1000).toEntry()));
+
+        assertAnswer(createQuery(PATIENT), 0);
     }
 
     private void assertAnswer(LookupQuery query, int expectedCount, Kind... expectedKinds) throws Exception {

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.gateway;
 
+import io.netty.handler.ipfilter.IpFilterRuleType;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +60,7 @@ public record GatewaySettings(
             Map.entry("plaintext", false),
             Map.entry("newline_timeout_seconds", 60),
             Map.entry("http", new Http("127.0.0.1", 8443, true, 16_384, 15)),
-            Map.entry("syslog", new Syslog("127.0.0.1", 0, false)),
+            Map.entry("syslog", new Syslog("127.0.0.1", 0, false, List.of())),
             Map.entry("tls", new Tls("gateway.pem", "gateway.pem", "authority.crt", "")),
             Map.entry("callers", List.of()),
             Map.entry("callers[]", Map.of("fhir_base", "")),
@@ -81,10 +85,38 @@ public record GatewaySettings(
         }
     }
 
-    /** Port 0 turns the listener off. {@code allowPlain} admits syslog without RELP, which can lose messages. */
-    public record Syslog(String host, int port, boolean allowPlain) {
+    /**
+     * Port 0 turns the listener off.
+     *
+     * @param allowPlain admits syslog without RELP, which can lose messages
+     * @param senderNetworks the addresses or CIDR blocks of all senders, or empty if any host may be one
+     */
+    public record Syslog(String host, int port, boolean allowPlain, List<String> senderNetworks) {
         public Syslog {
             FormatException.checkRange("syslog.port", port, 0, 65535);
+            senderNetworks = List.copyOf(senderNetworks);
+            senderNetworks.forEach(Syslog::parseNetwork);
+        }
+
+        public boolean mayBeSender(InetAddress address) {
+            return senderNetworks.isEmpty()
+                    || senderNetworks.stream()
+                            .map(Syslog::parseNetwork)
+                            .anyMatch(network -> network.matches(new InetSocketAddress(address, 0)));
+        }
+
+        private static IpSubnetFilterRule parseNetwork(String network) {
+            String[] addressAndLength = network.split("/", 2);
+            try {
+                InetAddress address = InetAddress.ofLiteral(addressAndLength[0]);
+                int prefixLength = addressAndLength.length == 1
+                        ? Byte.SIZE * address.getAddress().length
+                        : Integer.parseInt(addressAndLength[1]);
+                return new IpSubnetFilterRule(address, prefixLength, IpFilterRuleType.ACCEPT);
+            } catch (IllegalArgumentException e) {
+                throw new FormatException(
+                        "syslog.sender_networks has '" + network + "'; expected an address or a block such as 10.1.0.0/16", e);
+            }
         }
     }
 

@@ -42,9 +42,17 @@ final class EntryClassifier {
     /** The keys that their writers declared to be the names of sources. Any other may be a patient's record number. */
     private final Set<String> declaredSources = ConcurrentHashMap.newKeySet();
 
+    /** Whether the query has only keys of neither a patient's nor a notice's form, for which {@link KeyMatcher} names no source. */
+    private final boolean mayLackKeys;
+
+    private volatile boolean isSourceQueried;
+
     EntryClassifier(KeyMatcher matcher, KeyRing keys, int shardCount) throws IOException {
         this.matcher = matcher;
         routingKeys = matcher.listRoutingKeys();
+        mayLackKeys = !routingKeys.isEmpty()
+                && !matcher.getQuery().hasPatientKey()
+                && routingKeys.stream().noneMatch(EntryClass::isReservedKey);
         opener = keys.createOpener();
         storedKeys = new LinkedHashSet<>(routingKeys);
         for (KeyTagger tagger : keys.createTaggers(shardCount)) {
@@ -130,6 +138,9 @@ final class EntryClassifier {
                     findings.add(Caveat.create(Kind.UNKEYED, null, null));
                 } else {
                     findings.addAll(matcher.classifyRecord(view.key(), view.data(), memberName));
+                    if (mayLackKeys) {
+                        classifySource(view, storedKey, data, findings);
+                    }
                     if (!findings.isEmpty()
                             && findings.getFirst() instanceof Caveat caveat
                             && caveat.source() != null
@@ -155,6 +166,22 @@ final class EntryClassifier {
                                 ? new Candidate(whole.data(), 0, whole.time(), whole.origins())
                                 : finding)
                         .toList());
+    }
+
+    /** A source's record has no key of its own, so it may concern the subject of any key, unless that is itself a source's name. */
+    private void classifySource(EntryView view, Bytes storedKey, Bytes data, List<Finding> findings) {
+        if (routingKeys.contains(view.key())) {
+            if (!isSourceQueried
+                    && (isSourceRecord(storedKey, data) || KeyMatcher.isEventOfOtherKeys(view.key(), view.data()))) {
+                isSourceQueried = true;
+            }
+        } else if (findings.isEmpty() && isSourceRecord(storedKey, data)) {
+            findings.add(new Caveat(Kind.UNKEYED, view.key().toUtf8(), OmissionCounter.PROVISIONAL, null, null));
+        }
+    }
+
+    boolean isSourceQueried() {
+        return isSourceQueried;
     }
 
     private static boolean isSourceRecord(Bytes storedKey, Bytes data) {

@@ -99,6 +99,12 @@ final class KeyMatcher {
         }
     }
 
+    /** Returns whether {@code record} has events, which a gateway also stores under their source's name, and lacks {@code key}. */
+    static boolean isEventOfOtherKeys(Bytes key, Bytes record) {
+        return !KeyText.decodeText(record).contains(KeyText.decodeText(key))
+                && !EventExtractor.extractEvents(record).events().isEmpty();
+    }
+
     /** Returns whether {@code record} is well-formed, and {@code key} is that of a patient of its events. */
     static boolean isPatientOfRecord(Bytes key, Bytes record) {
         Extraction extraction = EventExtractor.extractStoredEvents(key, record);

@@ -53,6 +53,7 @@ public final class Lookup {
         new MemberNames(log.getConfigurations()).checkKnown(query.members());
         collector.flushDeferred();
         references.reportMissing(omissions);
+        omissions.resolveProvisional(!classifier.isSourceQueried());
         if (query.trustsIndex()) {
             omissions.addOmission(Omission.create(Kind.UNVERIFIED_INDEX, null, ""));
         }

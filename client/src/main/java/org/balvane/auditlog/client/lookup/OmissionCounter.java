@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums the caveats of one lookup into a bounded list of omissions. Thread-safe. */
 final class OmissionCounter {
+    /** The detail of the caveats that count only if {@link #resolveProvisional} says so. */
+    static final String PROVISIONAL = "provisional";
+
     /** Further sources are counted without their names. */
     private static final int MAX_GROUP_COUNT = 10_000;
 
@@ -81,6 +84,16 @@ final class OmissionCounter {
                 totals.size() < MAX_GROUP_COUNT || totals.containsKey(group) ? group : group.withoutSource(),
                 new Total(entryCount, shard, firstIndex, time.start(), time.end()),
                 Total::add);
+    }
+
+    /** Must follow the last caveat. */
+    void resolveProvisional(boolean areOmissions) {
+        for (Group group : List.copyOf(totals.keySet())) {
+            Total total = group.detail().equals(PROVISIONAL) ? totals.remove(group) : null;
+            if (total != null && areOmissions) {
+                totals.merge(new Group(group.kind(), group.member(), group.source(), ""), total, Total::add);
+            }
+        }
     }
 
     List<Omission> listOmissions() {

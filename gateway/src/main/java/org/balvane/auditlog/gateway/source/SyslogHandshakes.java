@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import org.balvane.auditlog.gateway.GatewaySettings;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,12 +35,14 @@ final class SyslogHandshakes {
 
     private static final Logger LOG = LoggerFactory.getLogger(SyslogHandshakes.class);
 
+    private final GatewaySettings.Syslog settings;
     private final ServerTls tls;
     private final RefusedSenders refusedSenders;
     private final SyslogSessions sessions;
     private final Map<InetAddress, SequencedSet<Socket>> socketsByAddress = new HashMap<>();
 
-    SyslogHandshakes(ServerTls tls, RefusedSenders refusedSenders, SyslogSessions sessions) {
+    SyslogHandshakes(GatewaySettings.Syslog settings, ServerTls tls, RefusedSenders refusedSenders, SyslogSessions sessions) {
+        this.settings = settings;
         this.tls = tls;
         this.refusedSenders = refusedSenders;
         this.sessions = sessions;
@@ -86,7 +89,7 @@ final class SyslogHandshakes {
             String subject = refusedSenders.findSubject(e);
             boolean isRefused = refusedSenders.recordFailure(socket.getInetAddress(), subject, e);
             // Until then a peer has no keys, so it has sent no message.
-            if (hasAnsweredHello.get()) {
+            if (hasAnsweredHello.get() && (!subject.isEmpty() || settings.mayBeSender(socket.getInetAddress()))) {
                 sessions.recordFailedHandshake(
                         socket.getInetAddress(),
                         subject,

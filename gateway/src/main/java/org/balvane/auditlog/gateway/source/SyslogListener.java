@@ -65,7 +65,7 @@ final class SyslogListener {
         refusedSenders = new RefusedSenders(tls, context);
         pendingGaps = new PendingGaps(context);
         sessions = new SyslogSessions(context, pendingGaps);
-        handshakes = new SyslogHandshakes(tls, refusedSenders, sessions);
+        handshakes = new SyslogHandshakes(settings, tls, refusedSenders, sessions);
         try {
             server.bind(new InetSocketAddress(settings.host(), settings.port()), MAX_CONNECTION_COUNT);
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,6 +28,15 @@ class QuarantineTest {
             assertThat(Files.exists(directory.resolve("test"))).isEqualTo(fits);
         }
         assertThat(directory.resolve("test")).hasBinaryContent(record);
+    }
+
+    @Test
+    @ExpectedFailure(message = "asthma")
+    void keepsNoPlaintext(@TempDir Path directory) throws IOException {
+        assertThat(tryStore(new Quarantine(directory, record.length), "test", Bytes.fromUtf8("asthma").toByteArray()))
+                .isTrue();
+
+        assertThat(Bytes.wrap(Files.readAllBytes(directory.resolve("test"))).toUtf8()).doesNotContain("asthma");
     }
 
     @Test

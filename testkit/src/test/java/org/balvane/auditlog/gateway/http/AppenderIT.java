@@ -140,6 +140,24 @@ final class AppenderIT {
     }
 
     @Test
+    void recognizesTheRetryOfAMentionThatWasStoredAsAnEvent() throws Exception {
+        String body = "{\"m\":{\"resourceType\":\"AuditEvent\",\"patient\":{\"reference\":\"Patient/1\"}}}";
+        Bytes patient = Bytes.fromUtf8("Patient/1");
+        Idempotency stored = Idempotency.compute(
+                CALLER.toUtf8(),
+                "mention",
+                List.of(new Entry(CALLER, Bytes.fromUtf8(body))),
+                new Encoder().writeList(List.of(patient)).toBytes());
+        spool.offer(List.of(new Spool.Group(List.of(new Entry(patient, Bytes.fromUtf8(body))), stored)))
+                .thenCompose(spool::awaitStoredReceipts)
+                .get();
+        long receiptCount = receipts.getStoredCount();
+
+        assertThat(appendBatch(60, "text/plain", "mention", body).status().code()).isEqualTo(200);
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount);
+    }
+
+    @Test
     void recognizesARetryThatIsParsedDifferently() throws Exception {
         HttpHeaders headers =
                 new DefaultHttpHeaders().set("Content-Type", "text/plain").set(Appender.IDEMPOTENCY_KEY, "reparsed");

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.tuple;
@@ -169,6 +170,14 @@ final class IndexedLookupIT {
     }
 
     @Test
+    @ExpectedFailure(message = "NOT_INDEXED")
+    void reportsAPatientInTheFreeTextOfAnotherPatientsEvent() throws Exception {
+        assertEqualsScan(LookupQuery.forKeys(Bytes.fromUtf8("Patient/relative"))
+                .withMembers("0")
+                .withExcludedSources("shipper", "mrn-5"));
+    }
+
+    @Test
     void aSavePeriodSelectsTheSameEntries() throws Exception {
         assertThat(assertEqualsScan(createQuery("Patient/17").withSavePeriod(new Period(middleTime, null)))
                         .matches())
@@ -241,6 +250,7 @@ final class IndexedLookupIT {
         postRecords(1, _ -> createEvent("two", PATIENT.formatted(5000) + "," + PATIENT.formatted(17)));
         postRecords(1, _ -> createEvent("system", IDENTIFIER.formatted("{\"system\":\"urn:mrn\",\"value\":\"77\"}")));
         postRecords(1, _ -> createEvent("bare", IDENTIFIER.formatted("{\"value\":\"77\"}")));
+        postRecords(1, _ -> createEvent("text", PATIENT.formatted(5001) + ",{\"description\":\"Patient/relative\"}"));
         postRecords(200, number -> "{\"statement\":\"select mrn-" + number + "\"}");
         appendEntries(client, 3, number -> createEntry("mrn-5", "note " + number));
         appendEntries(client, 1, _ -> createEntry("Patient/17", "a note"));

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayHttpIT.expectProblem;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.JSON;
@@ -39,6 +40,7 @@ class PatientKeysIT {
                   {name = 'ehr', directory = '%1$s', pattern = 'ehr.json', format = 'jsonlog', fhir_base = 'https://a/fhir'},
                   {name = 'app', directory = '%1$s', pattern = 'app.json', format = 'jsonlog', key_pointer = '/p'},
                   {name = 'container', directory = '%1$s', pattern = 'container.json', format = 'jsonlog', record_pointer = '/log'},
+                  {name = 'bulk', directory = '%1$s', pattern = 'bulk.json', format = 'jsonlog'},
                   {name = 'export', directory = '%1$s', pattern = 'export.json', format = 'jsonlog'}]
                 callers = [
                   {name = 'shipper', token_file = 'shipper.token', permissions = ['append']},
@@ -172,6 +174,16 @@ class PatientKeysIT {
 
         gateway.expectEntries("export", List.of(event, createEvent("next")));
         gateway.expectEntries("Patient/next", List.of(createEvent("next")));
+    }
+
+    @Test
+    @ExpectedFailure(message = "events of the oversize Bundle")
+    void splitsAnOversizeBundleOfAFile() throws Exception {
+        String entry = createEntry(createEvent("oversize").replace("\"e\"", "\"" + "e".repeat(100_000) + "\""));
+        Files.writeString(root.resolve("logs/bulk.json"), createBundle("collection", entry, entry, entry) + "\n");
+        GatewayProcess.waitUntil("the record", () -> !gateway.readOwnEntries("bulk").isEmpty());
+
+        assertThat(gateway.readOwnEntries("Patient/oversize")).as("events of the oversize Bundle").isNotEmpty();
     }
 
     @Test

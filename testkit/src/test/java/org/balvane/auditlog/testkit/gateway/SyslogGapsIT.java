@@ -206,6 +206,27 @@ class SyslogGapsIT {
     }
 
     @Test
+    void aHostOutsideTheSenderNetworksCausesAGapEntryOnlyWithACertifiedSubject() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1)) {
+            String settings = Files.readString(gateway.getSettingsFile());
+            Files.writeString(
+                    gateway.getSettingsFile(),
+                    settings.replace("allow_plain = true", "sender_networks = ['192.0.2.0/24', '2001:db8::1']"));
+            gateway.start();
+            Files.writeString(gateway.getSettingsFile(), settings);
+            Path untrusted = root.resolve("scanner.pem");
+            CertificateAuthority.create("gateway").issueClient(50).write(untrusted);
+            expectRefusal(gateway, untrusted);
+            GatewayProcess.waitUntil("the problem", () -> gateway.readMetric(PROBLEM_GAUGE) == 1);
+            expectRefusal(gateway, issueSender(gateway, 51, -1));
+
+            GatewayProcess.waitUntil(
+                    "the gap entry", () -> gateway.readLog().contains("a connection of CN=client-51"));
+            assertThat(gateway.readLog()).doesNotContain("a connection of a sender");
+        }
+    }
+
+    @Test
     void coversWhatASenderWritesAfterAHandshakeThatOnlyItHasCompleted() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
             long sentMillis;
