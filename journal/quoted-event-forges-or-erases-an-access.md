@@ -18,7 +18,7 @@ is in `Extraction.mentions`, which only produces omissions. Readers apply the sa
 - Readers do not know `record_pointer`, so the stored record states it (`DeclaredEnvelope`). Storing the bare event and its envelope apart
   was rejected: the envelope is a record without patient keys, and would make every lookup incomplete. For the same reason each event of a
   split syslog message now keeps the header.
-- `EarlierEventExtractor` keeps the previous rules, only to recognize the retry of a request with an idempotency key.
+- `EarlierEventExtractor` keeps the previous rules, only to recognize the retry of a request with an idempotency key or `id_pointer`.
 
 **Tests.** `EventSearchTest.aMentionIsAnOmissionAndNoMatch` and `aPartOfAnOversizeRecordIsNoEvent`, `EventPropertyTest`, and
 `BatchParserTest.keepsTheBytesOfARecordThatQuotesEvents`, `routesAWrappedEventOnlyWithARecordPointer` and `noPartOfAnOversizeRecordIsAnEvent`.

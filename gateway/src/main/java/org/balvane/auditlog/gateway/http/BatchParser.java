@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.format.index.EntryClass;
 import java.util.List;
 import java.util.function.Predicate;
 import org.balvane.auditlog.client.input.JsonRecords;
@@ -104,6 +105,11 @@ final class BatchParser {
         Idempotency identity = identifyRecord(data, root, routing);
         if (identity != null && !isUnchanged(routing, data)) {
             routing = selectRouting(routing, routeRecord(data, value, ParserVersion.UNSPLIT), identity);
+        } else if (identity != null
+                && routing.parts().getFirst().content().patients().isEmpty()
+                && EntryClass.mayHoldEvent(data)) {
+            Routing earlier = routeRecord(data, value, ParserVersion.MENTIONS_AS_EVENTS);
+            routing = isWhollyStored(earlier, identity) ? earlier : routing;
         }
         if (router.keyPointer() != null
                 && routing.missingKeys().isEmpty()
@@ -183,6 +189,25 @@ final class BatchParser {
         return isStored.test(identity.computeForKey(keys.isEmpty() ? call.getDefaultKey() : keys.getFirst()))
                 ? earlier
                 : current;
+    }
+
+    /** Returns whether every entry of {@code routing} is known, so that it only selects receipts and appends no mention as an event. */
+    private boolean isWhollyStored(Routing routing, Idempotency recordIdentity) {
+        Idempotency chained = recordIdentity;
+        for (RecordRouter.Part part : routing.parts()) {
+            if (part.content().getLength() > Limits.MAX_ENTRY_BYTES) {
+                return false;
+            }
+            Bytes content = part.content().data();
+            chained = routing.parts().size() == 1 ? chained : chained.computeSuccessor(content);
+            Idempotency identity =
+                    part.content().id() == null ? chained : Idempotency.computeForRecord(call.caller(), content);
+            List<Bytes> keys = part.keys().isEmpty() ? List.of(call.getDefaultKey()) : part.keys();
+            if (!keys.stream().map(identity::computeForKey).allMatch(isStored)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private @Nullable Idempotency identifyRecord(Bytes data, JsonNode root, Routing routing) {

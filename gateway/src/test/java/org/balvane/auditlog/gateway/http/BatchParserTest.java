@@ -154,6 +154,17 @@ final class BatchParserTest {
     }
 
     @Test
+    void aMentionWithAnIdKeepsTheKeysUnderWhichItIsStored() {
+        Bytes record = Bytes.fromUtf8(("{'id':1,'m':" + createBundle(1, "") + "}").replace('\'', '"'));
+        Idempotency stored = Idempotency.computeForRecord("caller", record).computeForKey(Bytes.fromUtf8("Patient/0"));
+
+        assertThat(listKeys(parseBatch("id_pointer=/id", Reply.JSON, record.toByteArray(), stored::equals)))
+                .containsExactly("Patient/0");
+        assertThat(listKeys(parseBatch("id_pointer=/id", Reply.JSON, record.toByteArray())))
+                .containsExactly("caller");
+    }
+
+    @Test
     void keepsTheBytesOfARecordThatQuotesEvents() {
         String statement = "INSERT " + createBundle(2, "");
         for (String record : List.of(

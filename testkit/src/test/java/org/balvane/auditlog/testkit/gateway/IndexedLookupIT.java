@@ -166,7 +166,7 @@ final class IndexedLookupIT {
                         .verdict()
                         .omissions())
                 .extracting(Omission::kind)
-                .containsExactly(Omission.Kind.NOT_INDEXED);
+                .containsExactly(Omission.Kind.UNKEYED, Omission.Kind.NOT_INDEXED);
     }
 
     @Test
