@@ -1,16 +1,8 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.json.GapNotice;
-import org.balvane.auditlog.format.ExpectedFailure;
-import org.balvane.auditlog.format.index.EntryClass;
-import org.balvane.auditlog.client.seal.SpooledSeal;
-import org.balvane.auditlog.client.seal.SealingDirectory;
-import org.balvane.auditlog.client.seal.KeyRing;
-import org.balvane.auditlog.client.seal.Author;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +16,19 @@ import org.balvane.auditlog.client.lookup.LookupQuery;
 import org.balvane.auditlog.client.lookup.Omission;
 import org.balvane.auditlog.client.lookup.Omission.Kind;
 import org.balvane.auditlog.client.lookup.Period;
+import org.balvane.auditlog.client.seal.Author;
+import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.client.seal.SpooledSeal;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.index.EntryClass;
+import org.balvane.auditlog.format.json.GapNotice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -225,7 +225,9 @@ final class EventSearchTest extends ClientTestBase {
         for (String key : List.of("database", "doors", "mrn-17", "mrn-18")) {
             EntryClass entryClass = key.startsWith("mrn") ? EntryClass.KEYED_RECORD : EntryClass.SOURCE_RECORD;
             Entry spooled = keys.createSealer(1).sealForSpool(createEntry(key, "text"), entryClass, null);
-            shard.addEntries(OTHER_PRODUCER, List.of(SpooledSeal.bindAuthor(spooled, keys.author().computeId())));
+            shard.addEntries(
+                    OTHER_PRODUCER,
+                    List.of(SpooledSeal.bindAuthor(spooled, keys.author().computeId())));
         }
         KeyRing ring = new KeyRing(List.of(keys));
 

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.gateway;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.netty.handler.ipfilter.IpFilterRuleType;
 import io.netty.handler.ipfilter.IpSubnetFilterRule;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -115,7 +115,9 @@ public record GatewaySettings(
                 return new IpSubnetFilterRule(address, prefixLength, IpFilterRuleType.ACCEPT);
             } catch (IllegalArgumentException e) {
                 throw new FormatException(
-                        "syslog.sender_networks has '" + network + "'; expected an address or a block such as 10.1.0.0/16", e);
+                        "syslog.sender_networks has '" + network
+                                + "'; expected an address or a block such as 10.1.0.0/16",
+                        e);
             }
         }
     }

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.format.index.EntryClass;
 import java.util.List;
 import java.util.function.Predicate;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.index.EntryClass;
 import org.balvane.auditlog.gateway.RecordRouter;
 import org.balvane.auditlog.gateway.RecordRouter.Routing;
 import org.balvane.auditlog.gateway.store.Idempotency;

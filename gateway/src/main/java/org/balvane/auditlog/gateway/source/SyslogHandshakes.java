@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.source;
 
-import org.balvane.auditlog.gateway.GatewaySettings;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +41,8 @@ final class SyslogHandshakes {
     private final SyslogSessions sessions;
     private final Map<InetAddress, SequencedSet<Socket>> socketsByAddress = new HashMap<>();
 
-    SyslogHandshakes(GatewaySettings.Syslog settings, ServerTls tls, RefusedSenders refusedSenders, SyslogSessions sessions) {
+    SyslogHandshakes(
+            GatewaySettings.Syslog settings, ServerTls tls, RefusedSenders refusedSenders, SyslogSessions sessions) {
         this.settings = settings;
         this.tls = tls;
         this.refusedSenders = refusedSenders;

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.source;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,10 +33,14 @@ class QuarantineTest {
     @Test
     @ExpectedFailure(message = "asthma")
     void keepsNoPlaintext(@TempDir Path directory) throws IOException {
-        assertThat(tryStore(new Quarantine(directory, record.length), "test", Bytes.fromUtf8("asthma").toByteArray()))
+        assertThat(tryStore(
+                        new Quarantine(directory, record.length),
+                        "test",
+                        Bytes.fromUtf8("asthma").toByteArray()))
                 .isTrue();
 
-        assertThat(Bytes.wrap(Files.readAllBytes(directory.resolve("test"))).toUtf8()).doesNotContain("asthma");
+        assertThat(Bytes.wrap(Files.readAllBytes(directory.resolve("test"))).toUtf8())
+                .doesNotContain("asthma");
     }
 
     @Test

@@ -153,7 +153,8 @@ final class AppenderIT {
                 .get();
         long receiptCount = receipts.getStoredCount();
 
-        assertThat(appendBatch(60, "text/plain", "mention", body).status().code()).isEqualTo(200);
+        assertThat(appendBatch(60, "text/plain", "mention", body).status().code())
+                .isEqualTo(200);
         assertThat(receipts.getStoredCount()).isEqualTo(receiptCount);
     }
 

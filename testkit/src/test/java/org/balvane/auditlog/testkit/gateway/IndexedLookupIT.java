@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.tuple;
@@ -28,6 +27,7 @@ import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;

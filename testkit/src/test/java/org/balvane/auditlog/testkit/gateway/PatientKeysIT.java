@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayHttpIT.expectProblem;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.JSON;
@@ -16,6 +15,7 @@ import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.client.event.EventExtractor;
 import org.balvane.auditlog.client.event.PatientId;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -181,9 +181,12 @@ class PatientKeysIT {
     void splitsAnOversizeBundleOfAFile() throws Exception {
         String entry = createEntry(createEvent("oversize").replace("\"e\"", "\"" + "e".repeat(100_000) + "\""));
         Files.writeString(root.resolve("logs/bulk.json"), createBundle("collection", entry, entry, entry) + "\n");
-        GatewayProcess.waitUntil("the record", () -> !gateway.readOwnEntries("bulk").isEmpty());
+        GatewayProcess.waitUntil(
+                "the record", () -> !gateway.readOwnEntries("bulk").isEmpty());
 
-        assertThat(gateway.readOwnEntries("Patient/oversize")).as("events of the oversize Bundle").isNotEmpty();
+        assertThat(gateway.readOwnEntries("Patient/oversize"))
+                .as("events of the oversize Bundle")
+                .isNotEmpty();
     }
 
     @Test

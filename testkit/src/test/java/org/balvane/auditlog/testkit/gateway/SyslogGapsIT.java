@@ -220,8 +220,7 @@ class SyslogGapsIT {
             GatewayProcess.waitUntil("the problem", () -> gateway.readMetric(PROBLEM_GAUGE) == 1);
             expectRefusal(gateway, issueSender(gateway, 51, -1));
 
-            GatewayProcess.waitUntil(
-                    "the gap entry", () -> gateway.readLog().contains("a connection of CN=client-51"));
+            GatewayProcess.waitUntil("the gap entry", () -> gateway.readLog().contains("a connection of CN=client-51"));
             assertThat(gateway.readLog()).doesNotContain("a connection of a sender");
         }
     }
