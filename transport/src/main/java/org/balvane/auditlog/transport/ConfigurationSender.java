@@ -5,7 +5,7 @@ import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the configurations that this node has activated to a peer that cannot catch up without them: one that does not know this node's member,
+ * Sends signed configurations to a peer that cannot catch up without them: one that does not know this node's member,
  * or that has missed a disaster recovery. Confined to the event loop.
  */
 public final class ConfigurationSender {
@@ -24,14 +24,14 @@ public final class ConfigurationSender {
 
     /** The target has rejected a dial. */
     public void onRejection() {
-        if (getActiveEpoch() > 0) {
+        if (createHello(endpoint, target).epoch() > 0) {
             tryConnect(() -> {});
         }
     }
 
     /** Sends the configurations, once for each recovery, if the target opened {@code connection} in an epoch before it. */
     public void checkConnection(Connection connection) {
-        int epoch = Math.min(getActiveEpoch(), endpoint.getConfigurations().findRecoveryEpoch(target.shard()));
+        int epoch = endpoint.getConfigurations().findRecoveryEpoch(target.shard());
         if (connection.getHandshake().getPeerHello().epoch() < epoch
                 && (!connection.equals(servedConnection) || servedEpoch < epoch)) {
             tryConnect(() -> {
@@ -47,7 +47,7 @@ public final class ConfigurationSender {
             return;
         }
         nextAttemptMillis = endpoint.getTimeMillis() + MIN_INTERVAL_MILLIS;
-        int lastEpoch = getActiveEpoch();
+        int lastEpoch = createHello(endpoint, target).epoch();
         var _ = endpoint.connect(
                         target, Purpose.CONFIGURATIONS, () -> true, connection -> new Transfer(connection, lastEpoch))
                 .whenCompleteAsync(
@@ -59,8 +59,11 @@ public final class ConfigurationSender {
                         endpoint.getEventLoop());
     }
 
-    private int getActiveEpoch() {
-        return endpoint.createHello(target.shard(), Purpose.CONFIGURATIONS).epoch();
+    /** The hello names the last epoch to send: the active one, or a later one that restarts the shard. */
+    static Hello createHello(Endpoint endpoint, Identity.Node target) {
+        Hello active = endpoint.createHello(target.shard(), Purpose.CONFIGURATIONS);
+        int epoch = Math.max(active.epoch(), endpoint.getConfigurations().findRecoveryEpoch(target.shard()));
+        return new Hello(active.origin(), active.purpose(), active.bootId(), epoch);
     }
 
     /** The receiver closes the connection once it has the epoch of this node's hello. */

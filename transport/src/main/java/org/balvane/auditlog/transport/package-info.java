@@ -61,7 +61,7 @@
  * revokes them.
  *
  * <p>A node that a peer rejects, or whose peer has missed a disaster recovery, opens a connection for configurations. The peer's
- * hello names the newest epoch that it knows, and the node sends each later one up to its active epoch. They carry a quorum's
+ * hello names the newest epoch that it knows, and the node sends each later one up to its active epoch or the recovery. They carry a quorum's
  * signatures, so this is the one purpose for which a certificate with a node's subject need not be of a known member.
  *
  * <p>A host name may have several addresses. They are dialed 250 ms apart, and datagrams go to the one that the

@@ -373,7 +373,8 @@ public final class ConfigurationCommand {
                     new VoterChange(chain.getConfiguration(point.block().epoch()), successor).getJoining();
             if (!newcomers.isEmpty()) {
                 printWarning("members " + newcomers + " join after the recovery point of shard " + point.shard()
-                        + ", which takes no append until their nodes have caught up");
+                        + ", which takes no append until their nodes have caught up. A quorum of the members of epoch "
+                        + point.block().epoch() + " must also have intact disks, or run 'recovery start'");
             }
         }
         changes.forEach(this::printLine);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.leader;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
@@ -32,6 +33,7 @@ public final class Proposer {
     private final BlockValidator validator;
     private final BundlePool pool;
     private final RecordPool records;
+    private final BooleanSupplier isRestarting;
     private final BlockSchedule schedule;
     private final Alarm alarm;
 
@@ -53,6 +55,7 @@ public final class Proposer {
             BlockValidator validator,
             BundlePool pool,
             RecordPool records,
+            BooleanSupplier isRestarting,
             BlockSchedule schedule) {
         this.context = context;
         this.timeouts = timeouts;
@@ -63,6 +66,7 @@ public final class Proposer {
         this.validator = validator;
         this.pool = pool;
         this.records = records;
+        this.isRestarting = isRestarting;
         this.schedule = schedule;
         this.alarm = new Alarm(context);
     }
@@ -175,7 +179,7 @@ public final class Proposer {
         }
         // Entries take the log time of their block, and there is none until the first scoring window closes.
         boolean hasLogTime = parent.getHeader().summary().window() > 0;
-        List<BundlePool.Run> runs = hasLogTime ? pool.select(parent, byteLimit) : List.of();
+        List<BundlePool.Run> runs = hasLogTime && !isRestarting.getAsBoolean() ? pool.select(parent, byteLimit) : List.of();
         if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= getIdleIntervalMillis()) {
             assemble(parent, leadership, records.select(parent), runs, requestedHandover);
         }

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.recovery;
 
-import java.util.Arrays;
+import org.balvane.auditlog.format.Block;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Status;
@@ -34,8 +35,8 @@ public final class BranchSelector {
     private final VoteJournal votes;
     private final CertifiedHead head;
 
-    /** The epoch that each peer last claimed to have activated. */
-    private final int[] peerEpochs = new int[Limits.MAX_MEMBER_COUNT];
+    /** What each peer last claimed. */
+    private final @Nullable Status[] statuses = new Status[Limits.MAX_MEMBER_COUNT];
 
     /** The newest signed configurations that this node knows, which may be ahead of its log. */
     private ConfigurationChain known;
@@ -53,7 +54,6 @@ public final class BranchSelector {
         this.votes = votes;
         this.head = head;
         this.known = tree.getRoot().getConfigurations();
-        Arrays.fill(peerEpochs, Integer.MAX_VALUE);
     }
 
     public void addConfigurations(ConfigurationChain verified) {
@@ -88,7 +88,32 @@ public final class BranchSelector {
     }
 
     public void recordStatus(int sender, Status status) {
-        peerEpochs[sender] = status.epoch();
+        statuses[sender] = status;
+    }
+
+    /** Returns the other voters whose last status meets {@code condition}. */
+    MemberSet selectPeers(Predicate<Status> condition) {
+        return context.getOtherVoters().filter(member -> {
+            Status status = statuses[member];
+            return status != null && condition.test(status);
+        });
+    }
+
+    /** Returns the first term of the restart whose recovery this node knows and has not activated, or {@link Long#MAX_VALUE}. */
+    long findRestartTerm() {
+        int shard = context.config.shard();
+        int epoch = known.findRecoveryEpoch(shard);
+        return epoch > context.getEpoch() ? known.computeRestartTerm(shard, epoch) : Long.MAX_VALUE;
+    }
+
+    /** Returns whether this node takes part in a restart. A receipt of that time would be beyond the recovery point. */
+    public boolean isRestarting() {
+        return votes.getTerm() >= findRestartTerm();
+    }
+
+    /** Returns whether {@code block} adds entries during a restart. */
+    public boolean isBlockWithheld(LedgerState parent, Block block) {
+        return block.header().treeSize() > parent.getHeader().treeSize() && block.header().term() >= findRestartTerm();
     }
 
     /** Returns whether this node may follow a peer's unverified {@code range}. Reports a lost branch if it proves one. */
@@ -159,14 +184,12 @@ public final class BranchSelector {
         }
         boolean leavesEpoch =
                 unconfirmed.epoch() > context.getEpoch() || unconfirmed.handover() == Handover.CONFIGURATION;
-        MemberSet waitingVoters = context.getCommittee()
-                .getVoters()
-                .filter(member -> member == context.self || peerEpochs[member] < recoveryEpoch);
+        int waitingCount = selectPeers(status -> status.epoch() < recoveryEpoch).size() + (context.isVoter() ? 1 : 0);
         PrepareCertificate lock = votes.get().lock();
         return !(hasOrder && leavesEpoch)
                 && (lock == null || lock.block().term() < restartTerm)
                 && head.getHeader().term() < restartTerm
-                && waitingVoters.size() >= context.getQuorum();
+                && waitingCount >= context.getQuorum();
     }
 
     /** Returns whether the chain of {@code range} cannot hold {@code own}. */

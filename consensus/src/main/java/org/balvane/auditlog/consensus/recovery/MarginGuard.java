@@ -2,7 +2,6 @@ package org.balvane.auditlog.consensus.recovery;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.format.Block;
@@ -17,13 +16,11 @@ import org.balvane.auditlog.ledger.LedgerState;
  */
 public final class MarginGuard {
     private final Context context;
-    private final Peers peers;
     private final BlockTree tree;
     private final BranchSelector branches;
 
-    public MarginGuard(Context context, Peers peers, BlockTree tree, BranchSelector branches) {
+    public MarginGuard(Context context, BlockTree tree, BranchSelector branches) {
         this.context = context;
-        this.peers = peers;
         this.tree = tree;
         this.branches = branches;
     }
@@ -49,12 +46,9 @@ public final class MarginGuard {
         return record instanceof SignedConfiguration && parent.findMarginViolation() != null && !isWaived(parent);
     }
 
-    /** An honest node that holds the block runs an earlier release or knows of a waiver. It may be locked there, so the others must follow. */
     public boolean isBlockWithheld(LedgerState parent, Block block) {
         return parent.getPendingConfiguration() != null
-                && block.payload().records().stream().anyMatch(record -> isRecordWithheld(parent, record))
-                && peers.selectNewestHolders(block.header().computeId()).size()
-                        <= context.getCommittee().getFaultLimit();
+                && block.payload().records().stream().anyMatch(record -> isRecordWithheld(parent, record));
     }
 
     private boolean isWaived(LedgerState state) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.recovery;
 
+import org.balvane.auditlog.format.ConfigurationChain;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -77,6 +78,9 @@ public final class ShardRestart {
     }
 
     public void tick() {
+        if (!isActive()) {
+            joinRestart();
+        }
         RecoveryPoint point =
                 order == null ? null : order.configuration().extension().findRecoveryPoint(context.config.shard());
         if (point == null || order == null || !isActive() || !context.isVoter()) {
@@ -95,6 +99,24 @@ public final class ShardRestart {
         if (context.isRecovered()
                 && context.getEpoch() + 1 == order.configuration().epoch()) {
             publisher.accept(tree.getRoot().createSuccessorRecord(order));
+        }
+    }
+
+    /**
+     * The signers are a quorum of the newest epoch, but need not be one of an earlier epoch that they must close. So a node without an order
+     * follows an honest one into the restart term, once it is locked on the point too.
+     */
+    private void joinRestart() {
+        long term = branches.findRestartTerm();
+        if (term == Long.MAX_VALUE || votes.getTerm() >= term || !context.canVote()) {
+            return;
+        }
+        ConfigurationChain known = branches.getConfigurations();
+        int shard = context.config.shard();
+        RecoveryPoint point = known.getConfiguration(known.findRecoveryEpoch(shard)).extension().findRecoveryPoint(shard);
+        MemberSet restarting = branches.selectPeers(status -> status.epoch() == context.getEpoch() && status.term() >= term);
+        if (point != null && hasReached(point.block()) && restarting.size() > context.getCommittee().getFaultLimit()) {
+            terms.enterWithoutProof(term);
         }
     }
 

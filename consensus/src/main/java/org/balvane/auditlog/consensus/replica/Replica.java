@@ -209,7 +209,7 @@ public final class Replica {
     private final MarginGuard margin;
     private @Nullable StoredState unloaded;
 
-    @SuppressWarnings("NullAway") // The two method references are only called after construction.
+    @SuppressWarnings("NullAway") // The method references are only called after construction.
     public Replica(
             ReplicaConfig config, ReplicaHost host, ReplicaStore store, ReplicaListener listener, StoredState stored) {
         context = new Context(config, host, store, listener);
@@ -232,7 +232,7 @@ public final class Replica {
         loadMeter = new LoadMeter(context, estimator, uplink, tree, votes, health, timeouts);
         inclusion = new InclusionTimers(context, tree, votes, health, timeouts, loadMeter);
         branches = new BranchSelector(context, tree, votes, head);
-        margin = new MarginGuard(context, peers, tree, branches);
+        margin = new MarginGuard(context, tree, branches);
         records = new RecordPool(context, tree, votes, inclusion, margin::isRecordWithheld);
         convictions = new Convictions(context, tree, votes, records::publish);
         evidenceSync = new EvidenceSync(context, peers, votes, convictions);
@@ -241,7 +241,7 @@ public final class Replica {
         headers = new HeaderRegistry(context, convictions, equivocations);
         server = new BlockServer(context, peers, tree, headers, uplink::hasRoom, timeouts::getTransferMillis);
         status = new StatusExchange(context, timeouts, peers, tree, votes, head, server);
-        validator = new BlockValidator(context, tree, margin::isBlockWithheld);
+        validator = new BlockValidator(context, tree, this::isBlockWithheld);
         BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
         CodeRatePolicy codeRate = new CodeRatePolicy(context, progress, estimator, uplink);
         relayBudget = new RelayBudget(context, estimator, uplink);
@@ -322,6 +322,7 @@ public final class Replica {
                 validator,
                 pool,
                 records,
+                branches::isRestarting,
                 new BlockSchedule(context, progress, estimator, tree, uplink, window, codeRate::getDataChunkCount));
         shares = new MemberShares(context, loadMeter);
         censorship = new CensorshipDetector(context, peers, tree, votes, shares, forwarder, inclusion);
@@ -622,10 +623,17 @@ public final class Replica {
         }
     }
 
+    /** An honest node that holds the block runs an earlier release or knows other configurations. It may be locked there, so the others follow. */
+    private boolean isBlockWithheld(LedgerState parent, Block block) {
+        return (margin.isBlockWithheld(parent, block) || branches.isBlockWithheld(parent, block))
+                && peers.selectNewestHolders(block.header().computeId()).size() <= context.getCommittee().getFaultLimit();
+    }
+
     private boolean isAvailable() {
         return context.isRecovered()
                 && context.isVoter()
                 && !restart.isActive()
+                && !branches.isRestarting()
                 && !lagging.isSet()
                 && progress.getReachable().size() + 1 >= context.getQuorum();
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -97,6 +98,35 @@ class DisasterScenarioTest {
         scenario.waitForReceipt();
         assertThat(scenario.shard.getNewestHeader().epoch()).isEqualTo(2);
         scenario.simulation.healAndVerify();
+    }
+
+    /** Member 4 replaces member 3. Members 2 and 3 have no order, and would take appends. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void membersWithoutAnOrderJoinTheRestartAndSaveNothingDuringIt(long seed) {
+        Settings settings = Scenario.createSettings(5, seed);
+        settings.genesisMemberCount = 4;
+        settings.producerCount = 4;
+        settings.properties = EnumSet.complementOf(EnumSet.of(Property.P8_QUORUM_RESUMES));
+        Scenario scenario = start(settings);
+        scenario.shard.crash(4);
+        scenario.simulation.changeVoters(MemberSet.of(0, 1, 2, 4));
+        scenario.runFor(3000);
+        MemberSet.ofAll(4).forEach(scenario.shard::crash);
+        MemberSet.ofAll(2).forEach(scenario.shard::wipeDisk);
+        BlockId highest = Collections.max(List.of(readLock(scenario, 2), readLock(scenario, 3)), BlockId.ORDER);
+
+        SignedConfiguration order = signRecovery(scenario, highest);
+        restartNodes(scenario, MemberSet.ofAll(2), order);
+        MemberSet.of(2, 3).forEach(scenario.shard::start);
+        scenario.waitUntil(() -> scenario.getTerm() > highest.term());
+        long treeSize = scenario.shard.getNewestHeader().treeSize();
+        scenario.runFor(5000);
+
+        assertThat(scenario.shard.getNewestHeader().treeSize()).isEqualTo(treeSize);
+        restartNodes(scenario, MemberSet.of(4), order);
+        scenario.waitForReceipt();
+        assertThat(scenario.shard.getNewestHeader().epoch()).isEqualTo(2);
     }
 
     @Test
