@@ -42,7 +42,9 @@ final class Dial {
             Acceptor acceptor) {
         this.endpoint = endpoint;
         this.target = target;
-        this.hello = purpose == Purpose.CONFIGURATIONS ? ConfigurationSender.createHello(endpoint, target) : endpoint.createHello(target.shard(), purpose);
+        this.hello = purpose == Purpose.CONFIGURATIONS
+                ? ConfigurationSender.createHello(endpoint, target)
+                : endpoint.createHello(target.shard(), purpose);
         this.isNeeded = isNeeded;
         this.acceptor = acceptor;
         this.address = address;

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.consensus.leader;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
@@ -179,7 +179,8 @@ public final class Proposer {
         }
         // Entries take the log time of their block, and there is none until the first scoring window closes.
         boolean hasLogTime = parent.getHeader().summary().window() > 0;
-        List<BundlePool.Run> runs = hasLogTime && !isRestarting.getAsBoolean() ? pool.select(parent, byteLimit) : List.of();
+        List<BundlePool.Run> runs =
+                hasLogTime && !isRestarting.getAsBoolean() ? pool.select(parent, byteLimit) : List.of();
         if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= getIdleIntervalMillis()) {
             assemble(parent, leadership, records.select(parent), runs, requestedHandover);
         }

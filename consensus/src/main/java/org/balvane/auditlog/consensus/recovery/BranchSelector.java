@@ -1,8 +1,7 @@
 package org.balvane.auditlog.consensus.recovery;
 
-import org.balvane.auditlog.format.Block;
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.TermProof;
@@ -10,6 +9,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
@@ -113,7 +113,8 @@ public final class BranchSelector {
 
     /** Returns whether {@code block} adds entries during a restart. */
     public boolean isBlockWithheld(LedgerState parent, Block block) {
-        return block.header().treeSize() > parent.getHeader().treeSize() && block.header().term() >= findRestartTerm();
+        return block.header().treeSize() > parent.getHeader().treeSize()
+                && block.header().term() >= findRestartTerm();
     }
 
     /** Returns whether this node may follow a peer's unverified {@code range}. Reports a lost branch if it proves one. */

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.recovery;
 
-import org.balvane.auditlog.format.ConfigurationChain;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.consensus.safety.TermKeeper;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.timing.Timeouts;
 import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
@@ -113,9 +113,14 @@ public final class ShardRestart {
         }
         ConfigurationChain known = branches.getConfigurations();
         int shard = context.config.shard();
-        RecoveryPoint point = known.getConfiguration(known.findRecoveryEpoch(shard)).extension().findRecoveryPoint(shard);
-        MemberSet restarting = branches.selectPeers(status -> status.epoch() == context.getEpoch() && status.term() >= term);
-        if (point != null && hasReached(point.block()) && restarting.size() > context.getCommittee().getFaultLimit()) {
+        RecoveryPoint point = known.getConfiguration(known.findRecoveryEpoch(shard))
+                .extension()
+                .findRecoveryPoint(shard);
+        MemberSet restarting =
+                branches.selectPeers(status -> status.epoch() == context.getEpoch() && status.term() >= term);
+        if (point != null
+                && hasReached(point.block())
+                && restarting.size() > context.getCommittee().getFaultLimit()) {
             terms.enterWithoutProof(term);
         }
     }

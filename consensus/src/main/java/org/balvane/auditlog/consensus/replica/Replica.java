@@ -626,7 +626,8 @@ public final class Replica {
     /** An honest node that holds the block runs an earlier release or knows other configurations. It may be locked there, so the others follow. */
     private boolean isBlockWithheld(LedgerState parent, Block block) {
         return (margin.isBlockWithheld(parent, block) || branches.isBlockWithheld(parent, block))
-                && peers.selectNewestHolders(block.header().computeId()).size() <= context.getCommittee().getFaultLimit();
+                && peers.selectNewestHolders(block.header().computeId()).size()
+                        <= context.getCommittee().getFaultLimit();
     }
 
     private boolean isAvailable() {
