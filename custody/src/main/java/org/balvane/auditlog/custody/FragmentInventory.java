@@ -100,10 +100,8 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
     /** Returns the parts of the unexpired {@code ranges} of which {@code inventories} have too few distinct fragments. */
     public static List<LogSpan> findLostSpans(List<FragmentInventory> inventories, CertifiedRanges ranges) {
         NavigableMap<Long, Long> indexesByHeight = new TreeMap<>();
-        List<NavigableMap<Long, Holding>> members = new ArrayList<>();
+        List<NavigableMap<Long, Holding>> members = indexHoldings(inventories);
         for (FragmentInventory inventory : inventories) {
-            members.add(new TreeMap<>());
-            inventory.holdings.forEach(holding -> members.getLast().put(holding.span.firstHeight(), holding));
             inventory
                     .streamBoundaries()
                     .forEach(boundary -> indexesByHeight.put(
@@ -131,6 +129,17 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
         return lost;
     }
 
+    /** Returns the end of the last range of which {@code inventories} have enough distinct fragments, or 0. */
+    public static long findLastRebuildableHeight(List<FragmentInventory> inventories) {
+        List<NavigableMap<Long, Holding>> members = indexHoldings(inventories);
+        return inventories.stream()
+                .flatMap(inventory -> inventory.holdings.stream())
+                .mapToLong(holding -> holding.span.lastHeight())
+                .filter(height -> canRebuild(members, height))
+                .max()
+                .orElse(0);
+    }
+
     /** Returns whether no log can have the heights and indexes of both inventories. */
     public boolean contradicts(FragmentInventory other) {
         List<Boundary> boundaries = Stream.concat(streamBoundaries(), other.streamBoundaries())
@@ -153,6 +162,16 @@ public record FragmentInventory(List<Holding> holdings) implements Encodable {
                 .flatMap(span -> Stream.of(
                         new Boundary(span.firstHeight(), span.firstIndex()),
                         new Boundary(span.lastHeight() + 1, span.endIndex())));
+    }
+
+    /** Returns each member's holdings by their first heights. */
+    private static List<NavigableMap<Long, Holding>> indexHoldings(List<FragmentInventory> inventories) {
+        List<NavigableMap<Long, Holding>> members = new ArrayList<>();
+        for (FragmentInventory inventory : inventories) {
+            members.add(new TreeMap<>());
+            inventory.holdings.forEach(holding -> members.getLast().put(holding.span.firstHeight(), holding));
+        }
+        return members;
     }
 
     private static boolean canRebuild(List<NavigableMap<Long, Holding>> members, long height) {

@@ -56,6 +56,18 @@ class LostRangesTest {
     }
 
     @Test
+    void rebuildableHistoryEndsWithTheLastRangeThatHasEnoughFragments() throws Exception {
+        long lastNumber = shard.getCoded().getCount() - 1;
+        Files.delete(shard.getNode(1).store.getLayout().getRangeFile(lastNumber));
+        FragmentInventory shorter = FragmentInventory.read(shard.getDirectory(1), null, true);
+        FragmentInventory whole = FragmentInventory.read(shard.getDirectory(3), null, true);
+
+        assertThat(FragmentInventory.findLastRebuildableHeight(List.of(whole))).isZero();
+        assertThat(FragmentInventory.findLastRebuildableHeight(List.of(shorter, whole)))
+                .isEqualTo(readRange(lastNumber - 1).lastHeight());
+    }
+
+    @Test
     void aFragmentWithDamagedCellsDoesNotCount() throws Exception {
         RangeDescriptor range = readRange(2);
         Path file = shard.getNode(1).store.getLayout().getRangeFile(2);

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.custody.FragmentInventory;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +29,9 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code configuration propose}, and the successor that they describe. */
 final class ProposedChanges {
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec command;
+
     @Option(
             names = "--member",
             paramLabel = "M=DESCRIPTOR",
@@ -219,8 +225,24 @@ final class ProposedChanges {
                     .add(report);
         }
         return reportsByShard.values().stream()
-                .map(reports -> SurvivorReport.selectPoint(reports, chain))
+                .map(reports -> selectPoint(reports, chain))
                 .toList();
+    }
+
+    /** This is no error, because a report's fragments are unverified, and a rebuilt log ends at its last stored checkpoint. */
+    private RecoveryPoint selectPoint(List<SurvivorReport> reports, ConfigurationChain chain) {
+        RecoveryPoint point = SurvivorReport.selectPoint(reports, chain);
+        long codedHeight = FragmentInventory.findLastRebuildableHeight(
+                reports.stream().map(SurvivorReport::fragments).toList());
+        if (codedHeight > point.block().height()) {
+            command.commandLine()
+                    .getErr()
+                    .println("auditlog: the reported fragments of shard " + point.shard() + " reach height " + codedHeight
+                            + ", but this proposal loses everything after height " + point.block().height()
+                            + ". Unless you have done so, rebuild an archive from the stores with 'audit --rebuild-directory',"
+                            + " import it, and propose again with that node's report");
+        }
+        return point;
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

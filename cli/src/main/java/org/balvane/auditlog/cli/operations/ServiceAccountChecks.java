@@ -59,6 +59,17 @@ final class ServiceAccountChecks {
         return account.getName() + " owns the data directory, and no key or other file is private to another account";
     }
 
+    /** Fails unless the service, which owns {@code dataDirectory}, can create files in {@code directory} or its nearest ancestor that exists. */
+    static String checkWritable(Path dataDirectory, Path directory) throws IOException {
+        Path existing = CheckReport.findExistingDirectory(directory).normalize();
+        Files.delete(Files.createTempFile(existing, "check", ".tmp"));
+        UserPrincipal account = Files.getOwner(CheckReport.findExistingDirectory(dataDirectory));
+        if (!account.getName().equals("root")) {
+            checkAccess(account, existing, "write", WRITE_PERMISSIONS);
+        }
+        return "the node can write " + directory.normalize();
+    }
+
     private static void checkDataFiles(UserPrincipal account, Path path) throws IOException {
         try {
             checkAccess(account, path, "read", READ_PERMISSIONS);

@@ -230,6 +230,21 @@ class MemberCommandsTest {
     }
 
     @Test
+    void checkFailsIfTheServiceCannotWriteBesideGenesis() throws Exception {
+        ExternalPrograms.requireRoot();
+        runMemberCommand(0, "join", "--new-cluster");
+        try (Stream<Path> paths = Files.walk(home)) {
+            for (Path path : paths.toList()) {
+                Files.setAttribute(path, "unix:uid", SERVICE_ID);
+            }
+        }
+        Files.setAttribute(home, "unix:uid", 0);
+
+        assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml")))
+                .contains("only root can write " + home);
+    }
+
+    @Test
     void checkNamesEachFileThatTheServiceCannotRead() throws Exception {
         ExternalPrograms.requireRoot();
         runMemberCommand(0, "join", "--new-cluster");
