@@ -21,6 +21,6 @@ The number grows at each start of an intact directory, before the first vote of 
 A second tester (a model) forked the log by rolling both nodes back to 4850d3b2, which ignores the record. The new release cannot change a volume that is not mounted, so the upgrade guide names that step.
 The fault runner's `restore` deletes the record, so it still tests a rollback that the node cannot see.
 
-**Cost.** Two more small synced files every 5 s, on the marker's thread. The directory of the genesis file must be writable, where a failure to update `configurations.json` was only a warning.
+**Cost.** Two more small synced files every 5 s, on the marker's thread. The directory of the genesis file must be writable, where a failure to update `configurations.json` was only a warning. `check --node` tests that.
 
 **Test.** `DataGenerationTest`, and the last steps of `CopiedDirectoryIT`.

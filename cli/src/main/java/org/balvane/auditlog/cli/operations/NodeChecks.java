@@ -73,6 +73,10 @@ final class NodeChecks {
         if (!settings.fragmentStore().isEmpty() || !settings.s3ConfigFile().isEmpty()) {
             report.run("fragment store", this::checkFragmentStore);
         }
+        report.run(
+                "generations",
+                () -> ServiceAccountChecks.checkWritable(
+                        dataDirectory, settings.resolveGenerationRecord(file).resolveSibling(".")));
         report.run("ownership", () -> ServiceAccountChecks.checkOwnership(dataDirectory, listInputPaths()));
     }
 
