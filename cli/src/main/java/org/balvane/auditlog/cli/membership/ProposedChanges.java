@@ -1,8 +1,5 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.custody.FragmentInventory;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +11,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.cli.PolicyOptions;
+import org.balvane.auditlog.custody.FragmentInventory;
 import org.balvane.auditlog.format.Auditor;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
@@ -25,7 +23,9 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.RecoveryPoint;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of {@code configuration propose}, and the successor that they describe. */
 final class ProposedChanges {
@@ -237,8 +237,10 @@ final class ProposedChanges {
         if (codedHeight > point.block().height()) {
             command.commandLine()
                     .getErr()
-                    .println("auditlog: the reported fragments of shard " + point.shard() + " reach height " + codedHeight
-                            + ", but this proposal loses everything after height " + point.block().height()
+                    .println("auditlog: the reported fragments of shard " + point.shard() + " reach height "
+                            + codedHeight
+                            + ", but this proposal loses everything after height "
+                            + point.block().height()
                             + ". Unless you have done so, rebuild an archive from the stores with 'audit --rebuild-directory',"
                             + " import it, and propose again with that node's report");
         }
