@@ -118,6 +118,7 @@ class ReceiptVerifier:
         forks = _ForkDetector()
         receipt_count = 0
         for receipt in self._read_receipts(path):
+            self._verify_stored(receipt)
             forks.add_receipt(receipt)
             receipt_count += 1
         require(receipt_count > 0, f"{path} has no receipt")
@@ -163,6 +164,18 @@ class ReceiptVerifier:
         _verify_inclusion(receipt.leaf_hash, index, proof, receipt.checkpoint)
         self._verify_retained(receipt)
         return receipt
+
+    def _verify_stored(self, receipt: Receipt) -> None:
+        """Applies the lost spans of the shard's last recovery point. A disclosure is exempt, since it carries its entry."""
+        lost_spans: tuple[bytes, ...] = ()
+        for epoch in range(self.chain.newest.epoch + 1):
+            extension = self.chain.get_configuration(epoch).extension
+            for point in extension.recovery_points if extension else ():
+                lost_spans = point.lost_spans if point.shard == receipt.shard else lost_spans
+        require(
+            not any(int.from_bytes(span[16:24]) <= receipt.index < int.from_bytes(span[24:]) for span in lost_spans),
+            f"index {receipt.index} of shard {receipt.shard} is in a range that a disaster recovery could not rebuild",
+        )
 
     def _verify_retained(self, receipt: Receipt) -> None:
         for epoch in range(receipt.checkpoint.epoch + 1, self.chain.newest.epoch + 1):

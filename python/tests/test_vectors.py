@@ -73,6 +73,19 @@ class VectorTest(unittest.TestCase):
         verifier = ReceiptVerifier(ConfigurationChain((VECTORS / "v1/genesis.json").read_bytes()))
         self.assertRaises(UnknownEpochError, verifier.verify_file, VECTORS / "v1/receipts/every-epoch.jsonl")
 
+    def test_a_receipt_in_a_lost_range_does_not_verify(self) -> None:
+        chain = ConfigurationChain.load(VECTORS / "v4/new/genesis.json")
+        extensions = [chain.get_configuration(epoch).extension for epoch in range(chain.newest.epoch + 1)]
+        point = [point for extension in extensions if extension for point in extension.recovery_points if point.shard == 0][-1]
+
+        def verify_with_lost_span(first_index: int, end_index: int) -> int:
+            # No vector has a lost span, so this changes the verified, frozen point.
+            object.__setattr__(point, "lost_spans", (bytes(16) + first_index.to_bytes(8) + end_index.to_bytes(8),))
+            return ReceiptVerifier(chain).verify_file(VECTORS / "v4/new/receipts/all-members.jsonl")
+
+        self.assertEqual((verify_with_lost_span(0, 2), verify_with_lost_span(3, 5)), (1, 1))
+        self.assertRaisesRegex(VerificationError, "could not rebuild", verify_with_lost_span, 2, 3)
+
     def test_a_byte_order_mark_and_crlf_change_nothing(self) -> None:
         verifier = ReceiptVerifier(ConfigurationChain.load(VECTORS / "v1/genesis.json"))
         for name, receipt_count in (("every-epoch.jsonl", 21), ("valid.tlog-proof", 1)):
