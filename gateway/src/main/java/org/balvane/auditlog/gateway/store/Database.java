@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
@@ -68,6 +69,8 @@ public final class Database implements AutoCloseable {
     private static final int RESERVE_DIVISOR = 3;
     /** The writes that drain a spool may use all but 1 in this many bytes of the reserve. */
     private static final int DRAINING_RESERVE_DIVISOR = 4;
+    /** A compaction may use all but 1 in this many bytes of the reserve, so it can start while those writes wait. */
+    private static final int COMPACTION_RESERVE_DIVISOR = 8;
 
     private static final int MAX_OPEN_FILE_COUNT = 512;
     private static final int BLOOM_BITS_PER_KEY = 10;
@@ -143,6 +146,7 @@ public final class Database implements AutoCloseable {
     private final long previousWriteMillis;
     private final RocksDB rocks;
     private final Map<Table, ColumnFamilyHandle> handles = new EnumMap<>(Table.class);
+    private final CompactionGuard compactionGuard;
     private final WriteOptions writeOptions;
     private final SyncCountFile syncCountFile;
     private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
@@ -180,6 +184,8 @@ public final class Database implements AutoCloseable {
             retainDataFiles();
         }
         rocks = openTables(isNew);
+        compactionGuard = new CompactionGuard(rocks, handles);
+        run(this::updateCompactionGuard);
         if (!isIntact) {
             write(batch -> batch.put(Table.CURSORS, StoreGaps.CURSOR_PREFIX, Bytes.EMPTY));
             run(rocks::syncWal);
@@ -206,20 +212,29 @@ public final class Database implements AutoCloseable {
 
     /** Describes the lack of free space for which {@link #waitForReserve} waits. */
     public Optional<String> findSpaceShortage() {
-        return findSpaceShortage(reservedBytes);
+        return findSpaceShortage(computeEntryReserve());
     }
 
     /** Must precede each write of new entries. The wait counts as a stall. */
     void waitForReserve() {
         long nowNanos = System.nanoTime();
         if (nowNanos - reserveCheckedNanos >= RESERVE_CHECK_INTERVAL.toNanos()) {
-            runTimed(() -> waitForFreeSpace(reservedBytes));
+            runTimed(() -> waitForFreeSpace(this::computeEntryReserve));
             reserveCheckedNanos = nowNanos;
         }
     }
 
     long getUnreservedBytes() {
-        return readFreeBytes() - reservedBytes;
+        return readFreeBytes() - computeEntryReserve();
+    }
+
+    /** New entries must leave room for the spool's compaction, without which their delivery would free no space. */
+    private long computeEntryReserve() {
+        return Math.max(reservedBytes, reservedBytes / DRAINING_RESERVE_DIVISOR + compactionGuard.getSpoolCompactionBytes());
+    }
+
+    private void updateCompactionGuard() throws RocksDBException {
+        compactionGuard.update(() -> readFreeBytes() - reservedBytes / COMPACTION_RESERVE_DIVISOR);
     }
 
     private Optional<String> findSpaceShortage(long minBytes) {
@@ -315,7 +330,7 @@ public final class Database implements AutoCloseable {
 
     /** Writes a batch to the operating system, where it survives the end of this process but not a power loss. */
     void write(Consumer<Batch> builder) {
-        runTimed(() -> waitForFreeSpace(reservedBytes / DRAINING_RESERVE_DIVISOR));
+        runTimed(() -> waitForFreeSpace(() -> reservedBytes / DRAINING_RESERVE_DIVISOR));
         try (WriteBatch changes = new WriteBatch()) {
             Batch batch = new Batch(changes);
             builder.accept(batch);
@@ -349,9 +364,10 @@ public final class Database implements AutoCloseable {
         syncCountFile.close();
     }
 
-    private void waitForFreeSpace(long minBytes) throws RocksDBException {
+    private void waitForFreeSpace(LongSupplier minBytes) throws RocksDBException {
         for (boolean isReported = false; ; isReported = true) {
-            Optional<String> shortage = findSpaceShortage(minBytes);
+            updateCompactionGuard();
+            Optional<String> shortage = findSpaceShortage(minBytes.getAsLong());
             if (shortage.isEmpty()) {
                 return;
             }
@@ -487,6 +503,9 @@ public final class Database implements AutoCloseable {
         ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setWriteBufferSize(WRITE_BUFFER_BYTES)
                 .setMaxWriteBufferNumber(4)
+                .setDisableAutoCompactions(true)
+                .setTargetFileSizeBase(CompactionGuard.getTargetFileBytes(table))
+                .setMaxCompactionBytes(CompactionGuard.getMaxCompactionBytes(table))
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 // Each flush writes a small file of every table, and every few of those are merged with the whole first
                 // level.
