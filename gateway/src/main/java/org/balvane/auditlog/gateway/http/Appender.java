@@ -359,6 +359,7 @@ public final class Appender {
                             + " bytes to this request; the limit is " + MAX_COPIED_BYTES);
         }
         call.reservation().add(copiedBytes);
+        call.reservation().finishParsing();
         Supplier<CompletableFuture<List<Position>>> submission = () -> {
             List<Spool.Group> groups = new ArrayList<>(notices);
             groups.addFirst(sealRecords(call, records, idempotency));

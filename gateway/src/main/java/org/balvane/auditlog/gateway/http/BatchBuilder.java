@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the routed records of one request into entries, within the limits of an entry, a request and the gateway's memory. */
 final class BatchBuilder {
     /** The objects and the envelope of one entry. */
-    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+    static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     /** What sealing and the routing key add to an entry in the spool, for a typical number of recipients. */
     private static final int ENVELOPE_BYTES = 512;

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.format.Limits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +41,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     /** Reading pauses at this many pipelined requests without a response. */
     private static final int MAX_PENDING_COUNT = 16;
 
+    /** A longer body is read only once the memory of its whole request is reserved. */
+    private static final int MAX_UNRESERVED_BODY_BYTES = Limits.MAX_ENTRY_BYTES;
+
+    /** A chunked body reserves for this multiple of the length that it has outgrown. */
+    private static final int CHUNKED_GROWTH_FACTOR = 8;
+
     /** A request whose body is arriving. After an error the body is discarded, so that the caller can read the response. */
     private static final class Incoming {
         final boolean expectsErrorPage;
@@ -47,6 +54,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         final MemoryBudget.Reservation reservation;
         String caller = "";
         Router.@Nullable Match match;
+        long reservedBodyLength = MAX_UNRESERVED_BODY_BYTES;
+        long estimatedBytes;
+        boolean isWaitingForMemory;
 
         @Nullable
         HttpError error;
@@ -137,6 +147,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
             } else if (message instanceof HttpContent content && current.match != null && current.isPost()) {
                 current.match.call().rawBody().append(content.content());
             }
+            if (current.match != null && current.isPost() && !(message instanceof LastHttpContent)) {
+                reserveForBody(current, current.match.call().rawBody());
+            }
         } catch (HttpError e) {
             current.fail(e);
         }
@@ -152,7 +165,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                             && isAuthenticated
                             && HttpUtil.isKeepAlive(current.request)
                             && !isDraining.getAsBoolean());
-        } else {
+        } else if (!current.isWaitingForMemory) {
             account.upload.startWait();
         }
     }
@@ -221,6 +234,50 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    /** Pauses reading while a large request waits for its memory. */
+    private void reserveForBody(Incoming current, RequestBody body) {
+        long contentLength = HttpUtil.getContentLength(current.request, 0L);
+        // The array of a chunked body doubles.
+        long neededLength = Math.min(contentLength > 0 ? contentLength : 2L * body.getLength(), RequestBody.MAX_BYTES);
+        if (neededLength <= current.reservedBodyLength || current.isWaitingForMemory) {
+            return;
+        }
+        current.reservedBodyLength = contentLength > 0
+                ? contentLength
+                : Math.min(CHUNKED_GROWTH_FACTOR * current.reservedBodyLength, RequestBody.MAX_BYTES);
+        long estimatedBytes = RequestBody.estimateMemoryBytes(
+                current.reservedBodyLength, current.request.headers().contains(HttpHeaderNames.CONTENT_ENCODING));
+        CompletableFuture<MemoryBudget.Reservation> step = current.reservation.reserveStep(estimatedBytes - current.estimatedBytes);
+        current.estimatedBytes = estimatedBytes;
+        current.isWaitingForMemory = true;
+        updateAutoRead();
+        var _ = step.whenCompleteAsync(
+                (granted, failure) -> finishMemoryWait(current, granted, failure),
+                step.isDone() ? Runnable::run : channel.eventLoop());
+    }
+
+    private void finishMemoryWait(Incoming current, MemoryBudget.Reservation step, @Nullable Throwable failure) {
+        current.isWaitingForMemory = false;
+        boolean isArriving = current.equals(incoming);
+        if (failure != null) {
+            if (isArriving && current.error == null) {
+                current.fail(convertFailure(HttpError.unwrap(failure)));
+            }
+        } else if (isArriving && current.error == null) {
+            current.reservation.absorb(step);
+        } else {
+            step.release();
+        }
+        if (isArriving) {
+            account.upload.startWait();
+            updateAutoRead();
+        }
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(pendingCount < MAX_PENDING_COUNT && (incoming == null || !incoming.isWaitingForMemory));
+    }
+
     private void closeStalled() {
         if (pendingCount > 0 || incoming == null) {
             var _ = channel.close();
@@ -250,7 +307,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         CompletableFuture<Void> sent = new CompletableFuture<>();
         lastResponse = sent;
         lastRequestNanos = System.nanoTime();
-        channel.config().setAutoRead(++pendingCount < MAX_PENDING_COUNT);
+        pendingCount++;
+        updateAutoRead();
         var _ = startEndpoint(request).handle((result, failure) -> {
             Reply reply = failure == null ? finishSuccess(request, result) : finishFailure(request, failure);
             reply.headers()
@@ -264,7 +322,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private void completeRequest(Incoming request, Reply reply, CompletableFuture<Void> sent) {
         var _ = sendReply(request.request, reply).addListener(written -> {
             request.reservation.release();
-            channel.config().setAutoRead(--pendingCount < MAX_PENDING_COUNT);
+            pendingCount--;
+            updateAutoRead();
             if (!written.isSuccess()
                     || reply.headers().contains(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, false)) {
                 var _ = channel.close();
@@ -274,6 +333,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private Reply finishSuccess(Incoming request, Reply reply) {
+        request.reservation.finishParsing();
         String problem = reply.headers().get(InputProblemLog.HEADER);
         if (problem != null) {
             problems.recordProblem(request.caller, reply.status().code(), InputProblemLog.HEADER + ": " + problem);

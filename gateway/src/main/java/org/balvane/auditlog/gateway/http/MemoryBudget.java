@@ -1,5 +1,11 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.Comparator;
@@ -11,7 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the memory of all requests in progress. A connection whose caller has stalled keeps its share only until
- * another request needs it. Thread-safe.
+ * another request needs it. Large requests take their memory in few steps, and wait for it in the order of their first one, so that
+ * an admitted request can finish. Thread-safe.
  */
 final class MemoryBudget {
     private static final long MAX_BYTES = 768 << 20;
@@ -19,7 +26,17 @@ final class MemoryBudget {
     /** Reads leave the rest to appends. */
     private static final long MAX_BYTES_FOR_READ = 640 << 20;
 
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+    /** Large requests leave the rest to small ones, which cannot wait. */
+    private static final long MAX_BYTES_FOR_LARGE_REQUEST = 704 << 20;
+
+    private static final long MAX_SMALL_REQUEST_BYTES = 2 << 20;
+
+    /** What the parser of a large request takes at once beyond its estimate: enough for the entries of a full batch. */
+    private static final long PARSING_STEP_BYTES = (long) Batch.MAX_ENTRY_COUNT * BatchBuilder.ENTRY_OVERHEAD_BYTES;
+
+    private static final long NO_SEQUENCE = 0;
+
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration SCAN_INTERVAL = Duration.ofMillis(50);
 
     // An interrupted download continues from its last entry. An upload starts again, so it may be slower.
@@ -29,6 +46,14 @@ final class MemoryBudget {
     private final AtomicLong usedBytes = new AtomicLong();
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
     private long nextScanNanos = System.nanoTime();
+
+    private final AtomicLong lastSequence = new AtomicLong();
+    private final ConcurrentNavigableMap<Long, Thread> waitersBySequence = new ConcurrentSkipListMap<>();
+
+    /** One admitted request at a time may exceed the limit, since all of them could otherwise wait for each other. */
+    private final AtomicReference<@Nullable Overdraft> overdraft = new AtomicReference<>();
+
+    private record Overdraft(long sequence, long byteCount) {}
 
     /** One connection's share. */
     final class Account {
@@ -87,26 +112,73 @@ final class MemoryBudget {
         private final Account account;
         private long byteCount;
 
+        /** The part of {@code byteCount} that is taken in advance, and not yet used. */
+        private long unusedBytes;
+
+        /** The rank among the large requests. */
+        private long sequence = NO_SEQUENCE;
+
+        private boolean isParsed;
+
         private Reservation(Account account) {
             this.account = account;
         }
 
-        /** Never waits. */
+        /** Waits only on a virtual thread, while that parses a large request. */
         void add(long length) {
-            if (byteCount + length > MAX_BYTES) {
+            long missingBytes = length - unusedBytes;
+            if (byteCount + missingBytes > MAX_BYTES) {
                 throw new HttpError(
                         HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-                        "the request with its entries and receipts needs " + (byteCount + length)
+                        "the request with its entries and receipts needs " + (byteCount + missingBytes)
                                 + " bytes of memory; the limit is " + MAX_BYTES);
             }
-            if (!tryAdd(length, MAX_BYTES)) {
-                throw createShortageError();
+            if (missingBytes <= 0) {
+                unusedBytes -= length;
+            } else if (byteCount + missingBytes > MAX_SMALL_REQUEST_BYTES && !isParsed && Thread.currentThread().isVirtual()) {
+                Reservation step = createStep();
+                step.addInOrder(Math.clamp(PARSING_STEP_BYTES, missingBytes, MAX_BYTES - byteCount), isAdmitted());
+                absorb(step);
+                unusedBytes -= length;
+            } else {
+                Overdraft current = overdraft.get();
+                if (!tryAdd(missingBytes, MAX_BYTES + (current == null ? 0 : current.byteCount()))) {
+                    throw createShortageError();
+                }
+                unusedBytes = 0;
             }
+        }
+
+        /** Waits in the background for {@code length} bytes. The caller must {@link #absorb} or release the result. */
+        CompletableFuture<Reservation> reserveStep(long length) {
+            Reservation step = createStep();
+            boolean isAdmitted = isAdmitted();
+            if (waitersBySequence.isEmpty() && step.tryAdd(length, MAX_BYTES_FOR_LARGE_REQUEST)) {
+                return CompletableFuture.completedFuture(step);
+            }
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        step.addInOrder(length, isAdmitted);
+                        return step;
+                    },
+                    Thread::startVirtualThread);
+        }
+
+        /** Takes over the bytes of {@code step}, which later calls of {@link #add} use first. */
+        void absorb(Reservation step) {
+            byteCount += step.byteCount;
+            unusedBytes += step.byteCount;
+        }
+
+        /** Returns the bytes that were taken in advance and not used. No later call of {@link #add} waits. */
+        void finishParsing() {
+            isParsed = true;
+            subtract(unusedBytes);
         }
 
         /** Waits for other requests to finish or to stall, so it must not run on an event loop. */
         void addForRead(long length) throws InterruptedException {
-            long deadline = System.nanoTime() + READ_TIMEOUT.toNanos();
+            long deadline = System.nanoTime() + WAIT_TIMEOUT.toNanos();
             while (!tryAdd(length, MAX_BYTES_FOR_READ)) {
                 if (System.nanoTime() - deadline > 0) {
                     throw createShortageError();
@@ -116,13 +188,74 @@ final class MemoryBudget {
         }
 
         void shrinkTo(long maxLength) {
-            long excess = Math.max(0, byteCount - maxLength);
-            account.subtract(excess);
-            byteCount -= excess;
+            if (sequence != NO_SEQUENCE) {
+                overdraft.updateAndGet(current -> current != null && current.sequence() == sequence ? null : current);
+            }
+            subtract(Math.max(0, byteCount - maxLength));
         }
 
         void release() {
             shrinkTo(0);
+        }
+
+        private void subtract(long length) {
+            if (length > 0) {
+                account.subtract(length);
+                byteCount -= length;
+                unusedBytes = Math.max(0, unusedBytes - length);
+                wakeFirstWaiter();
+            }
+        }
+
+        private boolean isAdmitted() {
+            return byteCount > MAX_SMALL_REQUEST_BYTES;
+        }
+
+        private Reservation createStep() {
+            if (sequence == NO_SEQUENCE) {
+                sequence = lastSequence.incrementAndGet();
+            }
+            Reservation step = new Reservation(account);
+            step.sequence = sequence;
+            return step;
+        }
+
+        /** An admitted request has no timeout, because it gets the overdraft after the older ones. */
+        private void addInOrder(long length, boolean isAdmitted) {
+            long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+            try {
+                while (true) {
+                    // A step that its request no longer needs has the same key, and removes it when it ends.
+                    waitersBySequence.put(sequence, Thread.currentThread());
+                    if ((waitersBySequence.lowerKey(sequence) == null && tryAdd(length, MAX_BYTES_FOR_LARGE_REQUEST))
+                            || (isAdmitted && tryOverdraw(length))) {
+                        return;
+                    }
+                    if (!isAdmitted && System.nanoTime() - deadlineNanos > 0) {
+                        throw createShortageError();
+                    }
+                    LockSupport.parkNanos(SCAN_INTERVAL.toNanos());
+                }
+            } finally {
+                waitersBySequence.remove(sequence);
+                wakeFirstWaiter();
+            }
+        }
+
+        private boolean tryOverdraw(long length) {
+            Overdraft current = overdraft.get();
+            boolean isAllowed = current == null ? waitersBySequence.lowerKey(sequence) == null : current.sequence() == sequence;
+            if (!isAllowed
+                    || !overdraft.compareAndSet(
+                            current, new Overdraft(sequence, length + (current == null ? 0 : current.byteCount())))) {
+                return false;
+            }
+            try {
+                return tryAdd(length, Long.MAX_VALUE);
+            } catch (HttpError e) {
+                release();
+                throw e;
+            }
         }
 
         private boolean tryAdd(long length, long maxUsedBytes) {
@@ -149,13 +282,20 @@ final class MemoryBudget {
                 HttpResponseStatus.TOO_MANY_REQUESTS, "the connection stalled while other requests needed its memory");
     }
 
+    private void wakeFirstWaiter() {
+        Map.Entry<Long, Thread> first = waitersBySequence.firstEntry();
+        if (first != null) {
+            LockSupport.unpark(first.getValue());
+        }
+    }
+
     private static HttpError createShortageError() {
         return new HttpError(
                 HttpResponseStatus.TOO_MANY_REQUESTS,
                 "the requests in progress leave too little of the gateway's buffer of " + MAX_BYTES + " bytes");
     }
 
-    /** Revokes stalled accounts, largest first, and returns whether the used bytes have fallen to {@code targetBytes}. */
+    /** Revokes stalled accounts, largest first, if that frees enough. Returns whether the used bytes have fallen to {@code targetBytes}. */
     private synchronized boolean revokeStalled(long targetBytes) {
         if (System.nanoTime() - nextScanNanos < 0) {
             return false;
@@ -167,8 +307,9 @@ final class MemoryBudget {
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .map(Map.Entry::getKey)
                 .toList();
-        stalled.stream().takeWhile(_ -> usedBytes.get() > targetBytes).forEach(Account::revoke);
-        if (stalled.isEmpty()) {
+        if (usedBytes.get() - stalled.stream().mapToLong(Account::getByteCount).sum() <= targetBytes) {
+            stalled.stream().takeWhile(_ -> usedBytes.get() > targetBytes).forEach(Account::revoke);
+        } else {
             // In an overload, every refused request would otherwise visit every connection.
             nextScanNanos = System.nanoTime() + SCAN_INTERVAL.toNanos();
         }

@@ -18,10 +18,15 @@ final class RequestBody {
     /** The body, its records and their sealed forms are alive together. */
     private static final int COPY_COUNT = 3;
 
+    // Typical values, for the estimate of a request's memory.
+    private static final int RECORD_BYTES = 128;
+    private static final int COMPRESSION_RATIO = 10;
+
     private final MemoryBudget.Reservation reservation;
     private byte[] array = new byte[0];
     private int length;
     private int firstCapacity;
+    private int maxCapacity = MAX_BYTES;
     private @Nullable Bytes decompressed;
 
     RequestBody(MemoryBudget.Reservation reservation) {
@@ -31,6 +36,18 @@ final class RequestBody {
     /** A body of {@code expectedLength} bytes gets its array in one step, unless it is long. */
     void expectLength(long expectedLength) {
         firstCapacity = (int) Math.min(expectedLength, Limits.MAX_ENTRY_BYTES / 4);
+        maxCapacity = expectedLength > 0 ? (int) Math.min(expectedLength, MAX_BYTES) : MAX_BYTES;
+    }
+
+    /** Estimates what a body of {@code length} bytes needs together with its entries. */
+    static long estimateMemoryBytes(long length, boolean isCompressed) {
+        long decompressedLength = isCompressed ? Math.min(COMPRESSION_RATIO * length, MAX_BYTES) : 0;
+        long entryCount = Math.min(Math.max(length, decompressedLength) / RECORD_BYTES, Batch.MAX_ENTRY_COUNT);
+        return COPY_COUNT * (length + decompressedLength) + entryCount * BatchBuilder.ENTRY_OVERHEAD_BYTES;
+    }
+
+    int getLength() {
+        return length;
     }
 
     static void checkLength(long length) {
@@ -82,7 +99,7 @@ final class RequestBody {
     private void ensureCapacity(int needed) {
         checkLength(needed);
         if (needed > array.length) {
-            int capacity = Math.clamp(Math.max(firstCapacity, 2L * array.length), needed, MAX_BYTES);
+            int capacity = Math.clamp(Math.max(firstCapacity, 2L * array.length), needed, Math.max(needed, maxCapacity));
             reservation.add((long) COPY_COUNT * (capacity - array.length));
             array = Arrays.copyOf(array, capacity);
         }
