@@ -250,10 +250,16 @@ public final class Appender {
         CompletableFuture<List<Position>> spooled = version == ParserVersion.CURRENT
                 ? spoolRecords(call, records, notices, idempotency, responseSelector)
                 : findStoredPositions(Objects.requireNonNull(idempotency), version);
+        CompletableFuture<CompletableFuture<Iterator<Receipt>>> receiptWait =
+                spooled.thenApply(positions -> spool.awaitReceipts(positions, responseSelector.apply(positions)));
+        CompletableFuture<Iterator<Receipt>> result = receiptWait.thenCompose(wait -> wait);
+        // A timeout fails only the result. The spool would retain the request until its shard saves the entries.
+        var _ = result.whenComplete((_, _) -> {
+            var _ = receiptWait.thenAccept(wait -> wait.cancel(false));
+        });
         return convertFailure(
                 limitWait(
-                        spooled.thenCompose(
-                                positions -> spool.awaitReceipts(positions, responseSelector.apply(positions))),
+                        result,
                         deadlineNanos,
                         () -> spooled.state() == Future.State.SUCCESS
                                 ? describeSpooled(spooled.resultNow())

@@ -70,13 +70,17 @@ final class MissingReceipts {
      * Completes once the receipts of this shard's {@code positions}, which have left the queue, are stored. It fails with {@link
      * ReceiptUnavailable} if one more attempt does not obtain them.
      */
-    CompletableFuture<Void> awaitReceipts(List<Position> positions) {
+    CompletableFuture<Void> awaitReceipts(List<Position> positions, PendingWaits waits) {
         if (!containsAny(positions)) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Optional<Exception>> attempt = new CompletableFuture<>();
         attempts.add(attempt);
-        return attempt.thenCompose(failure -> containsAny(positions)
+        var _ = attempt.exceptionally(_ -> {
+            attempts.remove(attempt);
+            return Optional.empty();
+        });
+        return waits.add(attempt).thenCompose(failure -> containsAny(positions)
                 ? CompletableFuture.failedFuture(new ReceiptUnavailable(failure.orElseThrow()))
                 : CompletableFuture.completedFuture(null));
     }

@@ -49,7 +49,7 @@ final class ShardQueue {
     private volatile Supplier<String> problemDescription = () -> "";
 
     // Guarded by this.
-    private final Map<Long, CompletableFuture<Optional<Receipt>>> waitersByNumber = new HashMap<>();
+    private final Map<Long, List<CompletableFuture<Optional<Receipt>>>> waitersByNumber = new HashMap<>();
     private @Nullable Progress progress;
     private @Nullable DeliveryRejection rejection;
     private long savedEnd;
@@ -207,7 +207,7 @@ final class ShardQueue {
     void failWaiters(Exception cause) {
         List<CompletableFuture<Optional<Receipt>>> waiters;
         synchronized (this) {
-            waiters = List.copyOf(waitersByNumber.values());
+            waiters = waitersByNumber.values().stream().flatMap(List::stream).toList();
             waitersByNumber.clear();
         }
         waiters.forEach(waiter -> waiter.completeExceptionally(cause));
@@ -215,15 +215,29 @@ final class ShardQueue {
 
     /**
      * Completes once entry {@code number} and all earlier ones are saved, or fails with the cause of {@link #failWaiters}. The result has the
-     * receipt only if that arrives during the wait.
+     * receipt only if that arrives during the wait. Each call has its own result, which the queue forgets once it fails.
      */
     synchronized CompletableFuture<Optional<Receipt>> awaitSaved(long number) {
         if (number < savedEnd) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return rejection != null
-                ? CompletableFuture.failedFuture(rejection)
-                : waitersByNumber.computeIfAbsent(number, _ -> new CompletableFuture<>());
+        if (rejection != null) {
+            return CompletableFuture.failedFuture(rejection);
+        }
+        CompletableFuture<Optional<Receipt>> waiter = new CompletableFuture<>();
+        waitersByNumber.computeIfAbsent(number, _ -> new ArrayList<>(1)).add(waiter);
+        var _ = waiter.exceptionally(_ -> {
+            removeWaiter(number, waiter);
+            return Optional.empty();
+        });
+        return waiter;
+    }
+
+    private synchronized void removeWaiter(long number, CompletableFuture<Optional<Receipt>> waiter) {
+        waitersByNumber.computeIfPresent(number, (_, waiters) -> {
+            waiters.remove(waiter);
+            return waiters.isEmpty() ? null : waiters;
+        });
     }
 
     /** Removes {@code spooled}, the entry before {@code after}, atomically with storing its receipt. Calls must be in queue order. */
@@ -280,7 +294,7 @@ final class ShardQueue {
     }
 
     private void recordSaved(Progress after, int length, Optional<Receipt> receipt) {
-        CompletableFuture<Optional<Receipt>> waiter;
+        List<CompletableFuture<Optional<Receipt>>> waiters;
         synchronized (this) {
             if (after.next().number() > savedEnd) {
                 progress = after;
@@ -288,7 +302,7 @@ final class ShardQueue {
             }
             progressNanos = System.nanoTime();
             rejection = null;
-            waiter = waitersByNumber.remove(after.next().number() - 1);
+            waiters = waitersByNumber.remove(after.next().number() - 1);
         }
         int savedBytes = length + ShardDelivery.ENTRY_OVERHEAD_BYTES;
         long remainingBytes = queuedBytes.addAndGet(-savedBytes);
@@ -297,8 +311,8 @@ final class ShardQueue {
             producer.updateLimit(admission, savedBytes, remainingBytes);
         }
         onBytesFreed.accept(length);
-        if (waiter != null) {
-            waiter.complete(receipt);
+        if (waiters != null) {
+            waiters.forEach(waiter -> waiter.complete(receipt));
         }
     }
 }

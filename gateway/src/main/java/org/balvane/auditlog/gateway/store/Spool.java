@@ -326,7 +326,8 @@ public final class Spool {
     public void waitUntilSaved(List<Position> positions) throws InterruptedException {
         while (true) {
             try {
-                awaitSaved(positions).get();
+                PendingWaits waits = new PendingWaits();
+                waits.bindTo(awaitSaved(positions, waits)).get();
                 return;
             } catch (ExecutionException _) {
                 Thread.sleep(POLL_INTERVAL);
@@ -370,40 +371,42 @@ public final class Spool {
 
     /**
      * Completes once the store has the receipts of {@code positions}, a result of {@link #offer}. It can fail with a {@link
-     * DeliveryRejection} or with {@link ReceiptUnavailable}.
+     * DeliveryRejection} or with {@link ReceiptUnavailable}. A caller that stops waiting must cancel or fail the result, which frees its memory.
      */
     public CompletableFuture<Void> awaitStoredReceipts(List<Position> positions) {
-        return awaitSaved(positions)
+        PendingWaits waits = new PendingWaits();
+        return waits.bindTo(awaitSaved(positions, waits)
                 .thenCompose(_ -> CompletableFuture.allOf(shards.stream()
-                        .map(shard -> shard.getMissingReceipts().awaitReceipts(positions))
-                        .toArray(CompletableFuture[]::new)));
+                        .map(shard -> shard.getMissingReceipts().awaitReceipts(positions, waits))
+                        .toArray(CompletableFuture[]::new))));
     }
 
-    private CompletableFuture<Void> awaitSaved(List<Position> positions) {
+    private CompletableFuture<Void> awaitSaved(List<Position> positions, PendingWaits waits) {
         Map<Integer, Long> lastNumbers = new HashMap<>();
         positions.forEach(position -> lastNumbers.merge(position.shard(), position.number(), Math::max));
         return CompletableFuture.allOf(lastNumbers.entrySet().stream()
-                .map(last -> shards.get(last.getKey()).awaitSaved(last.getValue()))
+                .map(last -> waits.add(shards.get(last.getKey()).awaitSaved(last.getValue())))
                 .toArray(CompletableFuture[]::new));
     }
 
     /** Completes like {@link #awaitStoredReceipts}, with the receipts of {@code selected}, which are among {@code positions}. */
     public CompletableFuture<Iterator<Receipt>> awaitReceipts(List<Position> positions, List<Position> selected) {
+        PendingWaits waits = new PendingWaits();
         List<CompletableFuture<Optional<Receipt>>> arrivals = new ArrayList<>();
         if (selected.size() <= MAX_AWAITED_RECEIPT_COUNT) {
             selected.forEach(
-                    position -> arrivals.add(shards.get(position.shard()).awaitSaved(position.number())));
+                    position -> arrivals.add(waits.add(shards.get(position.shard()).awaitSaved(position.number()))));
         }
         CompletableFuture<?> saved =
-                positions.size() == 1 && selected.size() == 1 ? arrivals.getFirst() : awaitStoredReceipts(positions);
-        return saved.thenCompose(_ -> {
+                positions.size() == 1 && selected.size() == 1 ? arrivals.getFirst() : waits.add(awaitStoredReceipts(positions));
+        return waits.bindTo(saved.thenCompose(_ -> {
             List<Receipt> arrived = new ArrayList<>(arrivals.size());
             arrivals.forEach(arrival -> arrival.getNow(Optional.empty()).ifPresent(arrived::add));
             return arrived.size() == selected.size()
                     ? CompletableFuture.completedFuture(arrived.iterator())
-                    : awaitStoredReceipts(positions)
+                    : waits.add(awaitStoredReceipts(positions))
                             .thenApplyAsync(_ -> readReceipts(selected), Thread::startVirtualThread);
-        });
+        }));
     }
 
     /** Reads the oldest receipt of each shard at once, since it expires first, and the others as they are iterated. */

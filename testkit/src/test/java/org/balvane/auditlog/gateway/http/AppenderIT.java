@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -399,6 +400,29 @@ final class AppenderIT {
 
         assertThatThrownBy(() -> appendBatch(3, "text/plain", "refused", "refused"))
                 .hasMessageContaining("keeps sending them (");
+        assertTimedOutRetryIsFreed();
+    }
+
+    /** Retries the batch that waits in the spool. */
+    private static void assertTimedOutRetryIsFreed() throws Exception {
+        Call call = createCall(
+                new DefaultHttpHeaders().set("Content-Type", "text/plain").set(Appender.IDEMPOTENCY_KEY, "refused"), "/", "refused");
+        Appender appender = new Appender(loadFiles(1), client, spool, receipts);
+        WeakReference<List<KeyedRecord>> records = retryBatch(appender, call);
+
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+        while (!records.refersTo(null) && System.nanoTime() - deadlineNanos < 0) {
+            System.gc();
+            Thread.sleep(100);
+        }
+        assertThat(records.get()).isNull();
+    }
+
+    private static WeakReference<List<KeyedRecord>> retryBatch(Appender appender, Call call) {
+        Batch batch = BatchParser.parse(call, ParserVersion.CURRENT, appender.createParserContext(call));
+        assertThatThrownBy(() -> appender.appendBatch(call, batch, ParserVersion.CURRENT).get())
+                .hasMessageContaining("stay spooled");
+        return new WeakReference<>(batch.records());
     }
 
     private static Reply appendWithIdPointer(int timeoutSeconds, HttpHeaders headers, String text) throws Exception {
