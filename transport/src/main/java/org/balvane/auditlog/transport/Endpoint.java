@@ -270,6 +270,8 @@ public final class Endpoint implements AutoCloseable {
             closeSockets();
         } else if (!eventLoop.isShuttingDown()) {
             eventLoop.submit(this::closeSockets).awaitUninterruptibly();
+        } else {
+            eventLoop.terminationFuture().addListener(_ -> tls.release());
         }
     }
 
@@ -305,9 +307,10 @@ public final class Endpoint implements AutoCloseable {
         Sockets.configureChannel(channel);
         Connection connection = new Connection(this, channel, handshake);
         connections.add(connection);
-        connection.startHandshake(tls.createHandler(isDialer, channel.alloc()));
         if (isClosed) {
             connection.close("the endpoint is closed");
+        } else {
+            connection.startHandshake(tls.createHandler(isDialer, channel.alloc()));
         }
         return connection;
     }
@@ -324,6 +327,7 @@ public final class Endpoint implements AutoCloseable {
         closeListeners.forEach(Runnable::run);
         connector.close();
         forEachConnection(connection -> connection.close("the endpoint is closed"));
+        tls.release();
     }
 
     private void advanceTick() {

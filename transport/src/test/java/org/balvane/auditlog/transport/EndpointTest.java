@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport;
 
+import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.transport.RawClient.encodeFrame;
@@ -86,6 +87,26 @@ class EndpointTest {
             assertThat(takeNext(clientHandler.messages)).isEqualTo(MESSAGE);
             assertThat(takeNext(clientHandler.closeReasons)).isEqualTo("closed by the peer: line?break");
         }
+    }
+
+    @Test
+    void freesTheCredentialsOfAClosedEndpoint() throws Exception {
+        WeakReference<Credentials> credentials = openAndCloseEndpoint();
+
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+        while (!credentials.refersTo(null) && System.nanoTime() - deadlineNanos < 0) {
+            System.gc();
+            Thread.sleep(100);
+        }
+        assertThat(credentials.get()).isNull();
+    }
+
+    private WeakReference<Credentials> openAndCloseEndpoint() throws Exception {
+        Credentials credentials = network.authorities.get(1).issueClient(8);
+        try (Endpoint endpoint = new Endpoint(server.getEventLoop(), network.chain, credentials, 0)) {
+            endpoint.connect(0, 0, new RecordingHandler()).get();
+        }
+        return new WeakReference<>(credentials);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.transport.tls;
 
+import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -22,6 +24,7 @@ public final class TlsContext {
 
     private final SslContext clientContext;
     private final SslContext serverContext;
+    private final AtomicBoolean isReleased = new AtomicBoolean();
     private volatile Credentials credentials;
     private volatile EpochTrust trustStore;
 
@@ -37,6 +40,17 @@ public final class TlsContext {
 
     public SslHandler createHandler(boolean isClient, ByteBufAllocator allocator) {
         return (isClient ? clientContext : serverContext).newHandler(allocator);
+    }
+
+    /**
+     * Frees the native contexts once the existing handlers are removed. No call of {@link #createHandler} may follow. The garbage
+     * collector cannot free them, since they refer to this object.
+     */
+    public void release() {
+        if (!isReleased.getAndSet(true)) {
+            ReferenceCountUtil.release(clientContext);
+            ReferenceCountUtil.release(serverContext);
+        }
     }
 
     public Credentials getCredentials() {
