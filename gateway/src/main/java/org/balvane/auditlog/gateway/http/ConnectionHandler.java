@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.format.Limits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -37,6 +38,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private static final int REQUEST_OVERHEAD_BYTES = 16 * 1024;
     /** What the response to a batch can hold once the request's body is dropped: the positions of its records. */
     private static final int MAX_BATCH_RESPONSE_BYTES = 6 << 20;
+
+    /**
+     * A batch keeps its whole reservation for this long while its receipts are sent. New batches would otherwise take the processors
+     * from those responses, and a slow caller must not keep it.
+     */
+    private static final int SHRINK_DELAY_SECONDS = 10;
 
     /** Reading pauses at this many pipelined requests without a response. */
     private static final int MAX_PENDING_COUNT = 16;
@@ -343,7 +350,11 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                 && request.match != null
                 && !DisclosureWriter.isRequested(request.match.call())) {
             request.match.call().rawBody().clear();
-            request.reservation.shrinkTo(MAX_BATCH_RESPONSE_BYTES);
+            MemoryBudget.Reservation reservation = request.reservation;
+            if (reservation.getByteCount() > MAX_BATCH_RESPONSE_BYTES) {
+                var _ = channel.eventLoop()
+                        .schedule(() -> reservation.shrinkTo(MAX_BATCH_RESPONSE_BYTES), SHRINK_DELAY_SECONDS, TimeUnit.SECONDS);
+            }
         }
         return reply;
     }

@@ -187,6 +187,10 @@ final class MemoryBudget {
             }
         }
 
+        long getByteCount() {
+            return byteCount;
+        }
+
         void shrinkTo(long maxLength) {
             if (sequence != NO_SEQUENCE) {
                 overdraft.updateAndGet(current -> current != null && current.sequence() == sequence ? null : current);

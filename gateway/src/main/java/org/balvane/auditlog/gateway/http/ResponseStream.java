@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import io.netty.channel.ChannelPromise;
+import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -71,12 +73,19 @@ final class ResponseStream extends OutputStream {
         }
         int partLength = buffer.readableBytes();
         meter.startWait();
-        ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(buffer));
+        ChannelPromise written = channel.newPromise();
+        // The time until this thread runs again is not the caller's.
+        CompletableFuture<Void> measured = new CompletableFuture<>();
+        var _ = written.addListener(_ -> {
+            meter.finishWait(partLength);
+            measured.complete(null);
+        });
+        var _ = channel.writeAndFlush(new DefaultHttpContent(buffer), written);
         buffer = channel.alloc().ioBuffer(CHUNK_BYTES + INITIAL_BYTES);
-        if (!written.awaitUninterruptibly().isSuccess()) {
+        measured.join();
+        if (!written.isSuccess()) {
             throw new IOException("the connection is closed", written.cause());
         }
-        meter.finishWait(partLength);
     }
 
     private void writeHeaders() {
