@@ -397,32 +397,22 @@ final class AppenderIT {
     @Order(Integer.MAX_VALUE)
     void namesTheReasonForWhichNoNodeAcceptsAConnection() throws Exception {
         cluster.kill(cluster.getNodes());
+        WeakReference<List<Position>> abandoned = abandonWait(offerRecord("abandoned"));
 
         assertThatThrownBy(() -> appendBatch(3, "text/plain", "refused", "refused"))
                 .hasMessageContaining("keeps sending them (");
-        assertTimedOutRetryIsFreed();
-    }
-
-    /** Retries the batch that waits in the spool. */
-    private static void assertTimedOutRetryIsFreed() throws Exception {
-        Call call = createCall(
-                new DefaultHttpHeaders().set("Content-Type", "text/plain").set(Appender.IDEMPOTENCY_KEY, "refused"), "/", "refused");
-        Appender appender = new Appender(loadFiles(1), client, spool, receipts);
-        WeakReference<List<KeyedRecord>> records = retryBatch(appender, call);
-
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
-        while (!records.refersTo(null) && System.nanoTime() - deadlineNanos < 0) {
+        while (!abandoned.refersTo(null) && System.nanoTime() - deadlineNanos < 0) {
             System.gc();
             Thread.sleep(100);
         }
-        assertThat(records.get()).isNull();
+        assertThat(abandoned.get()).as("the positions of a caller that stopped waiting").isNull();
     }
 
-    private static WeakReference<List<KeyedRecord>> retryBatch(Appender appender, Call call) {
-        Batch batch = BatchParser.parse(call, ParserVersion.CURRENT, appender.createParserContext(call));
-        assertThatThrownBy(() -> appender.appendBatch(call, batch, ParserVersion.CURRENT).get())
-                .hasMessageContaining("stay spooled");
-        return new WeakReference<>(batch.records());
+    private static WeakReference<List<Position>> abandonWait(List<Position> spooled) {
+        List<Position> positions = new ArrayList<>(spooled);
+        assertThat(spool.awaitReceipts(positions, positions).cancel(false)).isTrue();
+        return new WeakReference<>(positions);
     }
 
     private static Reply appendWithIdPointer(int timeoutSeconds, HttpHeaders headers, String text) throws Exception {
