@@ -192,10 +192,11 @@ final class MemoryBudget {
         }
 
         void shrinkTo(long maxLength) {
+            subtract(Math.max(0, byteCount - maxLength));
             if (sequence != NO_SEQUENCE) {
                 overdraft.updateAndGet(current -> current != null && current.sequence() == sequence ? null : current);
+                wakeFirstWaiter();
             }
-            subtract(Math.max(0, byteCount - maxLength));
         }
 
         void release() {
