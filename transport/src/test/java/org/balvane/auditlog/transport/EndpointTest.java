@@ -1,6 +1,5 @@
 package org.balvane.auditlog.transport;
 
-import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.transport.RawClient.encodeFrame;
@@ -9,6 +8,7 @@ import static org.balvane.auditlog.transport.TestNetwork.takeNext;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;

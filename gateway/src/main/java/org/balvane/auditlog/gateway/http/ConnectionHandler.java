@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.concurrent.TimeUnit;
-import org.balvane.auditlog.format.Limits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,8 +21,10 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.transport.ConnectionSlots;
 import org.jspecify.annotations.Nullable;
@@ -254,7 +254,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                 : Math.min(CHUNKED_GROWTH_FACTOR * current.reservedBodyLength, RequestBody.MAX_BYTES);
         long estimatedBytes = RequestBody.estimateMemoryBytes(
                 current.reservedBodyLength, current.request.headers().contains(HttpHeaderNames.CONTENT_ENCODING));
-        CompletableFuture<MemoryBudget.Reservation> step = current.reservation.reserveStep(estimatedBytes - current.estimatedBytes);
+        CompletableFuture<MemoryBudget.Reservation> step =
+                current.reservation.reserveStep(estimatedBytes - current.estimatedBytes);
         current.estimatedBytes = estimatedBytes;
         current.isWaitingForMemory = true;
         updateAutoRead();
@@ -282,7 +283,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void updateAutoRead() {
-        channel.config().setAutoRead(pendingCount < MAX_PENDING_COUNT && (incoming == null || !incoming.isWaitingForMemory));
+        channel.config()
+                .setAutoRead(pendingCount < MAX_PENDING_COUNT && (incoming == null || !incoming.isWaitingForMemory));
     }
 
     private void closeStalled() {
@@ -353,7 +355,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
             MemoryBudget.Reservation reservation = request.reservation;
             if (reservation.getByteCount() > MAX_BATCH_RESPONSE_BYTES) {
                 var _ = channel.eventLoop()
-                        .schedule(() -> reservation.shrinkTo(MAX_BATCH_RESPONSE_BYTES), SHRINK_DELAY_SECONDS, TimeUnit.SECONDS);
+                        .schedule(
+                                () -> reservation.shrinkTo(MAX_BATCH_RESPONSE_BYTES),
+                                SHRINK_DELAY_SECONDS,
+                                TimeUnit.SECONDS);
             }
         }
         return reply;

@@ -1,19 +1,19 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of all requests in progress. A connection whose caller has stalled keeps its share only until
@@ -135,7 +135,9 @@ final class MemoryBudget {
             }
             if (missingBytes <= 0) {
                 unusedBytes -= length;
-            } else if (byteCount + missingBytes > MAX_SMALL_REQUEST_BYTES && !isParsed && Thread.currentThread().isVirtual()) {
+            } else if (byteCount + missingBytes > MAX_SMALL_REQUEST_BYTES
+                    && !isParsed
+                    && Thread.currentThread().isVirtual()) {
                 Reservation step = createStep();
                 step.addInOrder(Math.clamp(PARSING_STEP_BYTES, missingBytes, MAX_BYTES - byteCount), isAdmitted());
                 absorb(step);
@@ -249,7 +251,8 @@ final class MemoryBudget {
 
         private boolean tryOverdraw(long length) {
             Overdraft current = overdraft.get();
-            boolean isAllowed = current == null ? waitersBySequence.lowerKey(sequence) == null : current.sequence() == sequence;
+            boolean isAllowed =
+                    current == null ? waitersBySequence.lowerKey(sequence) == null : current.sequence() == sequence;
             if (!isAllowed
                     || !overdraft.compareAndSet(
                             current, new Overdraft(sequence, length + (current == null ? 0 : current.byteCount())))) {

@@ -99,7 +99,8 @@ final class RequestBody {
     private void ensureCapacity(int needed) {
         checkLength(needed);
         if (needed > array.length) {
-            int capacity = Math.clamp(Math.max(firstCapacity, 2L * array.length), needed, Math.max(needed, maxCapacity));
+            int capacity =
+                    Math.clamp(Math.max(firstCapacity, 2L * array.length), needed, Math.max(needed, maxCapacity));
             reservation.add((long) COPY_COUNT * (capacity - array.length));
             array = Arrays.copyOf(array, capacity);
         }

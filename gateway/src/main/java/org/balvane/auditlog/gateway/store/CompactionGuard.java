@@ -1,12 +1,12 @@
 package org.balvane.auditlog.gateway.store;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.balvane.auditlog.gateway.store.Database.Table;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyMetaData;
@@ -88,7 +88,11 @@ final class CompactionGuard {
         }
         boolean isEnabled = neededBytes < availableBytes;
         if (isEnabled ? enabledTables.add(table) : enabledTables.remove(table)) {
-            rocks.setOptions(handle, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!isEnabled).build());
+            rocks.setOptions(
+                    handle,
+                    MutableColumnFamilyOptions.builder()
+                            .setDisableAutoCompactions(!isEnabled)
+                            .build());
         }
     }
 

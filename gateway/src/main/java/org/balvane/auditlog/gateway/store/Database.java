@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
@@ -230,7 +230,8 @@ public final class Database implements AutoCloseable {
 
     /** New entries must leave room for the spool's compaction, without which their delivery would free no space. */
     private long computeEntryReserve() {
-        return Math.max(reservedBytes, reservedBytes / DRAINING_RESERVE_DIVISOR + compactionGuard.getSpoolCompactionBytes());
+        return Math.max(
+                reservedBytes, reservedBytes / DRAINING_RESERVE_DIVISOR + compactionGuard.getSpoolCompactionBytes());
     }
 
     private void updateCompactionGuard() throws RocksDBException {

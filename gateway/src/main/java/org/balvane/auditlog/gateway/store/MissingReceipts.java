@@ -80,9 +80,10 @@ final class MissingReceipts {
             attempts.remove(attempt);
             return Optional.empty();
         });
-        return waits.add(attempt).thenCompose(failure -> containsAny(positions)
-                ? CompletableFuture.failedFuture(new ReceiptUnavailable(failure.orElseThrow()))
-                : CompletableFuture.completedFuture(null));
+        return waits.add(attempt)
+                .thenCompose(failure -> containsAny(positions)
+                        ? CompletableFuture.failedFuture(new ReceiptUnavailable(failure.orElseThrow()))
+                        : CompletableFuture.completedFuture(null));
     }
 
     void fetchForever() throws InterruptedException {

@@ -394,11 +394,12 @@ public final class Spool {
         PendingWaits waits = new PendingWaits();
         List<CompletableFuture<Optional<Receipt>>> arrivals = new ArrayList<>();
         if (selected.size() <= MAX_AWAITED_RECEIPT_COUNT) {
-            selected.forEach(
-                    position -> arrivals.add(waits.add(shards.get(position.shard()).awaitSaved(position.number()))));
+            selected.forEach(position ->
+                    arrivals.add(waits.add(shards.get(position.shard()).awaitSaved(position.number()))));
         }
-        CompletableFuture<?> saved =
-                positions.size() == 1 && selected.size() == 1 ? arrivals.getFirst() : waits.add(awaitStoredReceipts(positions));
+        CompletableFuture<?> saved = positions.size() == 1 && selected.size() == 1
+                ? arrivals.getFirst()
+                : waits.add(awaitStoredReceipts(positions));
         return waits.bindTo(saved.thenCompose(_ -> {
             List<Receipt> arrived = new ArrayList<>(arrivals.size());
             arrivals.forEach(arrival -> arrival.getNow(Optional.empty()).ifPresent(arrived::add));

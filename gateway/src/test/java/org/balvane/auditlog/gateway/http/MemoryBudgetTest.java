@@ -38,7 +38,9 @@ final class MemoryBudgetTest {
         };
 
         ExecutorService parsers = Executors.newVirtualThreadPerTaskExecutor();
-        List<Future<Void>> results = Stream.generate(() -> parsers.submit(request)).limit(requestCount).toList();
+        List<Future<Void>> results = Stream.generate(() -> parsers.submit(request))
+                .limit(requestCount)
+                .toList();
         for (Future<Void> result : results) {
             result.get(1, TimeUnit.MINUTES);
         }

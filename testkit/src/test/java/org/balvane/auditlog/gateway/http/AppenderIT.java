@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -406,7 +406,9 @@ final class AppenderIT {
             System.gc();
             Thread.sleep(100);
         }
-        assertThat(abandoned.get()).as("the positions of a caller that stopped waiting").isNull();
+        assertThat(abandoned.get())
+                .as("the positions of a caller that stopped waiting")
+                .isNull();
     }
 
     private static WeakReference<List<Position>> abandonWait(List<Position> spooled) {

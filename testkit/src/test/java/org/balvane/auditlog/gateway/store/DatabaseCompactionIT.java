@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.gateway.store.Database.Table;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;
-import org.balvane.auditlog.format.ExternalPrograms;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -197,7 +197,9 @@ class GatewayConnectionsIT {
     void savesALargeChunkedBatch() throws Exception {
         String chunks = Integer.toHexString(LARGE_BATCH.length()) + "\r\n" + LARGE_BATCH + "\r\n0\r\n\r\n";
         String request = formatAppend(
-                        "chunked", "Connection: close\r\nContent-Type: text/plain\r\nTransfer-Encoding: chunked", chunks)
+                        "chunked",
+                        "Connection: close\r\nContent-Type: text/plain\r\nTransfer-Encoding: chunked",
+                        chunks)
                 .replace("/v1/entries", "/v1/batches");
 
         assertThat(readAll(send(request))).startsWith("HTTP/1.1 200");
