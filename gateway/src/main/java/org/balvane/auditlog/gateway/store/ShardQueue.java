@@ -227,15 +227,15 @@ final class ShardQueue {
         CompletableFuture<Optional<Receipt>> waiter = new CompletableFuture<>();
         waitersByNumber.computeIfAbsent(number, _ -> new ArrayList<>(1)).add(waiter);
         var _ = waiter.exceptionally(_ -> {
-            removeWaiter(number, waiter);
+            removeFailedWaiters(number);
             return Optional.empty();
         });
         return waiter;
     }
 
-    private synchronized void removeWaiter(long number, CompletableFuture<Optional<Receipt>> waiter) {
+    private synchronized void removeFailedWaiters(long number) {
         waitersByNumber.computeIfPresent(number, (_, waiters) -> {
-            waiters.remove(waiter);
+            waiters.removeIf(CompletableFuture::isDone);
             return waiters.isEmpty() ? null : waiters;
         });
     }
