@@ -77,7 +77,7 @@ final class MissingReceipts {
         CompletableFuture<Optional<Exception>> attempt = new CompletableFuture<>();
         attempts.add(attempt);
         var _ = attempt.exceptionally(_ -> {
-            attempts.remove(attempt);
+            attempts.removeIf(CompletableFuture::isDone);
             return Optional.empty();
         });
         return waits.add(attempt)
