@@ -250,13 +250,14 @@ public final class Appender {
         CompletableFuture<List<Position>> spooled = version == ParserVersion.CURRENT
                 ? spoolRecords(call, records, notices, idempotency, responseSelector)
                 : findStoredPositions(Objects.requireNonNull(idempotency), version);
-        CompletableFuture<CompletableFuture<Iterator<Receipt>>> receiptWait =
-                spooled.thenApply(positions -> spool.awaitReceipts(positions, responseSelector.apply(positions)));
-        CompletableFuture<Iterator<Receipt>> result = receiptWait.thenCompose(wait -> wait);
-        // A timeout fails only the result. The spool would retain the request until its shard saves the entries.
-        var _ = result.whenComplete((_, _) -> {
-            var _ = receiptWait.thenAccept(wait -> wait.cancel(false));
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        CompletableFuture<Iterator<Receipt>> result = spooled.thenCompose(positions -> {
+            CompletableFuture<Iterator<Receipt>> wait = spool.awaitReceipts(positions, responseSelector.apply(positions));
+            // A timeout fails only the result. The spool would retain the request until its shard saves the entries.
+            var _ = ended.thenRun(() -> wait.cancel(false));
+            return wait;
         });
+        var _ = result.whenComplete((_, _) -> ended.complete(null));
         return convertFailure(
                 limitWait(
                         result,
