@@ -252,7 +252,8 @@ public final class Appender {
                 : findStoredPositions(Objects.requireNonNull(idempotency), version);
         CompletableFuture<Void> ended = new CompletableFuture<>();
         CompletableFuture<Iterator<Receipt>> result = spooled.thenCompose(positions -> {
-            CompletableFuture<Iterator<Receipt>> wait = spool.awaitReceipts(positions, responseSelector.apply(positions));
+            CompletableFuture<Iterator<Receipt>> wait =
+                    spool.awaitReceipts(positions, responseSelector.apply(positions));
             // A timeout fails only the result. The spool would retain the request until its shard saves the entries.
             var _ = ended.thenRun(() -> wait.cancel(false));
             return wait;
