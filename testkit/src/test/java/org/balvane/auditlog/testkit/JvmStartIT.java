@@ -14,8 +14,8 @@ final class JvmStartIT {
     @CsvSource({
         "verify, JAVA_TOOL_OPTIONS, -XX:+UseG1GC, 0",
         "status, JAVA_TOOL_OPTIONS, -XX:+UseG1GC, 0",
-        // The JVM warns that the young generation exceeds this limit.
-        "status, AUDITLOG_JAVA_OPTIONS, -XX:MaxNewSize=128m, 0",
+        // The JVM warns that no tag set matches.
+        "status, AUDITLOG_JAVA_OPTIONS, -Xlog:gc+jni+os:stderr, 0",
         "verify, JAVA_TOOL_OPTIONS, -Xmx16m, 2",
         "status, AUDITLOG_JAVA_OPTIONS, -XX:+NoSuchOption, 2"
     })
