@@ -61,6 +61,7 @@ public final class ErrorHandler
     private static int getExitCode(Throwable error) {
         return switch (error) {
             case CommandException failure -> failure.getExitCode();
+            case PrunedException e when !e.isPermanent() -> ExitCode.UNAVAILABLE;
             case UnknownEpochException _, PrunedException _ -> ExitCode.BAD_INPUT;
             case HistoryUnavailableException e
             when e.getReason() == HistoryUnavailableException.Reason.UNAVAILABLE -> ExitCode.UNAVAILABLE;

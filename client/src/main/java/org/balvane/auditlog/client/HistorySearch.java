@@ -41,7 +41,7 @@ final class HistorySearch {
                     + " (" + firstRefusal + ")"
                     + shard.getVerified().getConfigurations().listLostSpans(shard.getShard()).stream()
                             .map(span -> "; a disaster recovery could not rebuild " + span)
-                            .collect(Collectors.joining()));
+                            .collect(Collectors.joining()), untriedMembers.size() == 0);
         }
     }
 }

@@ -75,7 +75,7 @@ final class QuerySession implements AutoCloseable {
                         continue;
                     }
                 } else if (e instanceof RefusedException refusal && refusal.getReason() == RefusalReason.PRUNED) {
-                    throw new PrunedException(refusal.getMessage() + "; another node may hold them");
+                    throw new PrunedException(refusal.getMessage() + "; another node may hold them", true);
                 } else if (connection == null && failureCount == 0) {
                     // The node may have moved. The others send the configurations that say so before any answer.
                     shard.handle(StatusQuery.start(shard), _ -> {}, _ -> {});

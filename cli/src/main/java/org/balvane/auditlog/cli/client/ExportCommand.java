@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import org.balvane.auditlog.client.PrunedException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -200,8 +201,8 @@ public final class ExportCommand implements Callable<Integer> {
                 return shard;
             } catch (LostEntriesException _) {
                 // The next pass warns, and reads the reused indexes.
-            } catch (UnavailableException e) {
-                if (!follow) {
+            } catch (UnavailableException | PrunedException e) {
+                if (!follow || (e instanceof PrunedException pruned && pruned.isPermanent())) {
                     throw e;
                 }
                 printWarning("shard " + shard + ": " + e.getMessage() + "; retrying");

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.launcher.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -149,6 +150,10 @@ final class IncrementalCommandsIT {
                     .expectExitCode(2);
             assertThat(refused.output()).isEmpty();
             assertThat(refused.errors()).contains("--archive");
+            List<NodeId> possibleHolder = List.of(new NodeId(3, 0));
+            cluster.kill(possibleHolder);
+            Auditlog.run("export", "--client", client, "--cursor", cursor).expectExitCode(3);
+            cluster.start(possibleHolder);
             assertThat(Auditlog.run(fromArchive.toArray()).expectExitCode(2).errors())
                     .contains("expected an identity");
             fromArchive.addAll(List.of("--sealing-directory", client.resolveSibling("sealing")));
