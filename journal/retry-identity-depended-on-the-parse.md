@@ -13,11 +13,15 @@ retries a 422 or a second entry across two upgrades.
 | An event with an id | Its own bytes, its server, and the Bundle entries that it refers to (`RecordIdentities`). It is written only if that differs from the stored bytes |
 | A part without an id, of a record with one | The record, the part's received bytes, and their count so far |
 
+A second tester found that the first fix depended on the order: an event with a stated server, and then without one, was saved twice. The former now also stores a row that only the latter looks up.
+
 Replacing the first row was rejected. The previous release could not read it after a rollback, a retry with other line ends would have become a 422, and the salts
 by which a pair recognizes entries derive from it.
 
-**Cost.** One more row, and one more hash of the body, for each keyed request. The effect on throughput was not measured.
+**Cost.** One more row, and one more hash of the body, for each keyed request, and two more for an event with an id and a server. The effect on throughput was not measured.
 
 **What remains.** A salt must cover the stored bytes, or one session would encrypt two contents under one key. So *another* store recognizes a retry only if it stores the same bytes.
+That tester showed it: an event that one gateway of a pair took alone is saved again if the other gets it in a Bundle with a `fullUrl`. One stored form for every event would end that, but would change the
+bytes of ordinary events, which a pair on adjacent releases must agree on. `GatewayFailoverIT.standbyRecognizesAnEventThatThePrimaryHasStoredInAnotherForm` is expected to fail.
 
 **Tests.** `AppenderIT.recognizesARetryThatIsParsedDifferently` and `savesAnEventWithAnIdOncePerServerInAnyStoredForm`.

@@ -47,16 +47,19 @@ final class RecordIdentities {
 
     private Idempotency identifyEvent(AuditEvent event) {
         boolean hasContext = !event.context().equals(EventContext.NONE);
-        // The same bytes may have been stored without a Bundle that states their server.
+        // The same bytes are one event with and without a stated server, in either order, and two with different servers.
+        Idempotency bare = Idempotency.computeForRecord(caller, event.resource());
+        Idempotency ofAnyServer = bare.computeSuccessor(Bytes.EMPTY);
+        boolean hasOnlyServer = hasContext && event.context().slices().isEmpty();
         List<Idempotency> fallbacks = new ArrayList<>(2);
-        if (hasContext && event.context().slices().isEmpty()) {
-            fallbacks.add(Idempotency.computeForRecord(caller, event.resource()));
+        if (hasOnlyServer || !hasContext) {
+            fallbacks.add(hasOnlyServer ? bare : ofAnyServer);
         }
         if (partCount == 1 && record.length() != event.resource().length()) {
             fallbacks.add(Idempotency.computeForRecord(caller, record));
         }
-        return Idempotency.computeForRecord(caller, hasContext ? encodeReceived(event) : event.resource())
-                .withFallbacks(fallbacks);
+        return (hasContext ? Idempotency.computeForRecord(caller, encodeReceived(event)) : bare)
+                .withAlternatives(fallbacks, hasOnlyServer ? List.of(ofAnyServer) : List.of());
     }
 
     private static Bytes encodeReceived(AuditEvent part) {

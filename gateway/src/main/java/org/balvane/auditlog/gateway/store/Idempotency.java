@@ -14,12 +14,13 @@ import org.balvane.auditlog.format.Hash;
  * @param contentHash covers the routing keys and data of the request's entries, before sealing
  * @param earlierContentHash what release 0.2.0 stored for the same request, which covers one key of each record
  * @param fallbacks other identities under which the same record may have been taken. They are looked up, and never stored
+ * @param aliases further identities that are stored with this one, for the fallbacks of others. They are never looked up
  */
-public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash, List<Idempotency> fallbacks) {
+public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash, List<Idempotency> fallbacks, List<Idempotency> aliases) {
     private static final int TYPICAL_IDENTITY_BYTES = 80;
 
     public Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash) {
-        this(keyHash, contentHash, earlierContentHash, List.of());
+        this(keyHash, contentHash, earlierContentHash, List.of(), List.of());
     }
 
     /** Returns the identity of a group that stores {@code value} with its entries, until those expire. */
@@ -27,8 +28,8 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
         return new Idempotency(keyHash, value, value);
     }
 
-    public Idempotency withFallbacks(List<Idempotency> newFallbacks) {
-        return new Idempotency(keyHash, contentHash, earlierContentHash, newFallbacks);
+    public Idempotency withAlternatives(List<Idempotency> newFallbacks, List<Idempotency> newAliases) {
+        return new Idempotency(keyHash, contentHash, earlierContentHash, newFallbacks, newAliases);
     }
 
     /** Identifies the response to the request under this key that was received as {@code requestHash}, however that is parsed. */
@@ -66,12 +67,11 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
                         .writeString("key")
                         .write(keyHash)
                         .write(Hash.compute(routingKey)))
-                .withFallbacks(
-                        fallbacks.isEmpty()
-                                ? fallbacks
-                                : fallbacks.stream()
-                                        .map(fallback -> fallback.computeForKey(routingKey))
-                                        .toList());
+                .withAlternatives(computeForKey(fallbacks, routingKey), computeForKey(aliases, routingKey));
+    }
+
+    private static List<Idempotency> computeForKey(List<Idempotency> identities, Bytes routingKey) {
+        return identities.isEmpty() ? identities : identities.stream().map(identity -> identity.computeForKey(routingKey)).toList();
     }
 
     /** Returns what identifies entry {@code ordinal} of this request or record at every gateway that knows the caller's {@code secret}. */

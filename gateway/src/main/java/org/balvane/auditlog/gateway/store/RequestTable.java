@@ -72,6 +72,11 @@ final class RequestTable {
         Row row = new Row(idempotency.contentHash(), positions, System.currentTimeMillis());
         batchRows.put(idempotency.keyHash(), Optional.of(row));
         batch.put(Table.REQUESTS, idempotency.keyHash().toBytes(), row.encode());
+        for (Idempotency alias : idempotency.aliases()) {
+            if (findRow(alias) == null) {
+                addRow(batch, alias, positions);
+            }
+        }
     }
 
     /** Must follow the write of each batch. */

@@ -500,6 +500,9 @@ public final class Spool {
                                     .map(Idempotency::keyHash)
                                     .noneMatch(seenKeys::contains)
                             && seenKeys.add(idempotency.keyHash()))) {
+                if (idempotency != null) {
+                    idempotency.aliases().forEach(alias -> seenKeys.add(alias.keyHash()));
+                }
                 newEntries.addAll(group.entries());
                 collectNewEntries(group.subgroups(), seenKeys, newEntries);
             }

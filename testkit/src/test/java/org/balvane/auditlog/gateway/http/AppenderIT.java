@@ -192,6 +192,7 @@ final class AppenderIT {
                 bundle.formatted(link, fullUrl),
                 bundle.formatted("", fullUrl),
                 bundle.formatted("", fullUrl.replace("//a", "//b")),
+                event,
                 event.replace("'1'", "'2'"),
                 bundle.formatted(link, "").replace("'1'", "'2'"))) {
             appendBatch(60, new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON), "/", body.replace('\'', '"'));

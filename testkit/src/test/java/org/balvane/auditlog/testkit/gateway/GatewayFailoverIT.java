@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -359,6 +360,21 @@ final class GatewayFailoverIT {
         return gateway.readOwnEntries("auditlog:gap").stream()
                 .filter(gap -> gap.contains("store_lost"))
                 .count();
+    }
+
+    /** See journal/retry-identity-depended-on-the-parse.md. */
+    @Test
+    @ExpectedFailure(message = "(?s).*entries of the event.*")
+    void standbyRecognizesAnEventThatThePrimaryHasStoredInAnotherForm() throws Exception {
+        String event = "{\"resourceType\":\"AuditEvent\",\"id\":\"1\",\"patient\":{\"reference\":\"Patient/1\"}}";
+        String bundle = "{\"resourceType\":\"Bundle\",\"type\":\"batch\",\"entry\":[{\"fullUrl\":\"https://a/AuditEvent/1\",\"resource\":" + event + "}]}";
+        try (GatewayProcess primary = createGateway(0, "primary", 60).start();
+                GatewayProcess standby = createGateway(1, "standby", 60).start()) {
+            waitUntil("the primary saves", () -> primary.post("/fhir/AuditEvent", event).statusCode() == 201);
+            waitUntil("the standby answers", () -> standby.post("/fhir", bundle).statusCode() == 200);
+
+            assertThat(primary.readOwnEntries("Patient/1")).as("entries of the event").hasSize(1);
+        }
     }
 
     @Test
