@@ -36,12 +36,16 @@ final class HistorySearch {
         }
         untriedMembers = shard.getVoters().subtract(lackingMembers);
         if (untriedMembers.size() <= shard.getFaultLimit()) {
-            throw new PrunedException("no node of shard " + shard.getShard() + " serves that part of the log"
-                    + (untriedMembers.size() == 0 ? "" : ", though members " + untriedMembers + " gave no valid answer")
-                    + " (" + firstRefusal + ")"
-                    + shard.getVerified().getConfigurations().listLostSpans(shard.getShard()).stream()
-                            .map(span -> "; a disaster recovery could not rebuild " + span)
-                            .collect(Collectors.joining()), untriedMembers.size() == 0);
+            throw new PrunedException(
+                    "no node of shard " + shard.getShard() + " serves that part of the log"
+                            + (untriedMembers.size() == 0
+                                    ? ""
+                                    : ", though members " + untriedMembers + " gave no valid answer")
+                            + " (" + firstRefusal + ")"
+                            + shard.getVerified().getConfigurations().listLostSpans(shard.getShard()).stream()
+                                    .map(span -> "; a disaster recovery could not rebuild " + span)
+                                    .collect(Collectors.joining()),
+                    untriedMembers.size() == 0);
         }
     }
 }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import org.balvane.auditlog.client.PrunedException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.cli.source.ClusterSource;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LostEntriesException;
+import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.client.seal.KeyRing;

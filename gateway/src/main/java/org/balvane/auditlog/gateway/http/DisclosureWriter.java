@@ -131,7 +131,9 @@ public final class DisclosureWriter {
             }
         } catch (IOException | VerificationException | FormatException e) {
             throw createError(
-                    e instanceof PrunedException pruned && pruned.isPermanent() ? HttpResponseStatus.GONE : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                    e instanceof PrunedException pruned && pruned.isPermanent()
+                            ? HttpResponseStatus.GONE
+                            : HttpResponseStatus.SERVICE_UNAVAILABLE,
                     e.getMessage());
         }
         return window;

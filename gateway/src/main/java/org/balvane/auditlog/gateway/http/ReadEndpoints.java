@@ -186,7 +186,9 @@ public final class ReadEndpoints {
 
     static HttpError createReadError(Exception cause) {
         return new HttpError(
-                cause instanceof PrunedException pruned && pruned.isPermanent() ? HttpResponseStatus.GONE : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                cause instanceof PrunedException pruned && pruned.isPermanent()
+                        ? HttpResponseStatus.GONE
+                        : HttpResponseStatus.SERVICE_UNAVAILABLE,
                 String.valueOf(cause.getMessage()));
     }
 

@@ -47,7 +47,8 @@ final class RecordIdentities {
 
     private Idempotency identifyEvent(AuditEvent event) {
         boolean hasContext = !event.context().equals(EventContext.NONE);
-        // The same bytes are one event with and without a stated server, in either order, and two with different servers.
+        // The same bytes are one event with and without a stated server, in either order, and two with different
+        // servers.
         Idempotency bare = Idempotency.computeForRecord(caller, event.resource());
         Idempotency ofAnyServer = bare.computeSuccessor(Bytes.EMPTY);
         boolean hasOnlyServer = hasContext && event.context().slices().isEmpty();

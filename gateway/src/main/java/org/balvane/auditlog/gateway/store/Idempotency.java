@@ -16,7 +16,12 @@ import org.balvane.auditlog.format.Hash;
  * @param fallbacks other identities under which the same record may have been taken. They are looked up, and never stored
  * @param aliases further identities that are stored with this one, for the fallbacks of others. They are never looked up
  */
-public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash, List<Idempotency> fallbacks, List<Idempotency> aliases) {
+public record Idempotency(
+        Hash keyHash,
+        Hash contentHash,
+        Hash earlierContentHash,
+        List<Idempotency> fallbacks,
+        List<Idempotency> aliases) {
     private static final int TYPICAL_IDENTITY_BYTES = 80;
 
     public Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash) {
@@ -71,7 +76,11 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
     }
 
     private static List<Idempotency> computeForKey(List<Idempotency> identities, Bytes routingKey) {
-        return identities.isEmpty() ? identities : identities.stream().map(identity -> identity.computeForKey(routingKey)).toList();
+        return identities.isEmpty()
+                ? identities
+                : identities.stream()
+                        .map(identity -> identity.computeForKey(routingKey))
+                        .toList();
     }
 
     /** Returns what identifies entry {@code ordinal} of this request or record at every gateway that knows the caller's {@code secret}. */

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -26,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.commons.io.file.PathUtils;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.json.Toml;
@@ -367,13 +367,19 @@ final class GatewayFailoverIT {
     @ExpectedFailure(message = "(?s).*entries of the event.*")
     void standbyRecognizesAnEventThatThePrimaryHasStoredInAnotherForm() throws Exception {
         String event = "{\"resourceType\":\"AuditEvent\",\"id\":\"1\",\"patient\":{\"reference\":\"Patient/1\"}}";
-        String bundle = "{\"resourceType\":\"Bundle\",\"type\":\"batch\",\"entry\":[{\"fullUrl\":\"https://a/AuditEvent/1\",\"resource\":" + event + "}]}";
+        String bundle =
+                "{\"resourceType\":\"Bundle\",\"type\":\"batch\",\"entry\":[{\"fullUrl\":\"https://a/AuditEvent/1\",\"resource\":"
+                        + event + "}]}";
         try (GatewayProcess primary = createGateway(0, "primary", 60).start();
                 GatewayProcess standby = createGateway(1, "standby", 60).start()) {
-            waitUntil("the primary saves", () -> primary.post("/fhir/AuditEvent", event).statusCode() == 201);
+            waitUntil(
+                    "the primary saves",
+                    () -> primary.post("/fhir/AuditEvent", event).statusCode() == 201);
             waitUntil("the standby answers", () -> standby.post("/fhir", bundle).statusCode() == 200);
 
-            assertThat(primary.readOwnEntries("Patient/1")).as("entries of the event").hasSize(1);
+            assertThat(primary.readOwnEntries("Patient/1"))
+                    .as("entries of the event")
+                    .hasSize(1);
         }
     }
 
