@@ -10,6 +10,9 @@ import (
 	"strings"
 )
 
+// maxStartDistance is how many blocks after the expired ranges a rebuilt log may start.
+const maxStartDistance = 384
+
 // logError is a failure with the first index of the log that is not proved.
 type logError struct {
 	firstBadIndex uint64
@@ -57,12 +60,20 @@ func verifyLog(genesis configurationChain, known *configuration, directory strin
 	}
 	var coveredHeight uint64
 	var retentionEnd *expiry
+	// A gap after the start counts only if the ledger has expired its ranges, up to the first checkpoint after them.
+	var maxGapHeight uint64
+	for _, result := range segments {
+		if result.expiredHeight > 0 && result.expiredHeight+maxStartDistance > maxGapHeight {
+			maxGapHeight = result.expiredHeight + maxStartDistance
+		}
+	}
 	for _, result := range segments {
 		if result.startHeight > coveredHeight {
 			if record := findExpiry(records, result.startHeight, newest); record != nil {
 				expired = record
 			}
-			if len(result.headers) > 0 && hasRetentionEnded(result.headers[0], segments) {
+			if len(result.headers) > 0 && (coveredHeight == 0 || result.startHeight <= maxGapHeight) &&
+				hasRetentionEnded(result.headers[0], segments) {
 				retentionEnd = &expiry{header: result.headers[0]}
 			}
 		}

@@ -32,12 +32,13 @@ type segment struct {
 
 // segmentResult describes the verified part of a segment.
 type segmentResult struct {
-	origin      origin
-	startHeight uint64
-	headers     []blockHeader // The snapshot's header, if any, then each verified block's.
-	damagedLeaf uint64        // The offset of the damage in the first block that is not verified.
-	chain       configurationChain
-	err         error
+	origin        origin
+	startHeight   uint64
+	headers       []blockHeader // The snapshot's header, if any, then each verified block's.
+	damagedLeaf   uint64        // The offset of the damage in the first block that is not verified.
+	chain         configurationChain
+	expiredHeight uint64 // The end of the expired coded ranges after the last verified block.
+	err           error
 }
 
 func (d *decoder) readSegmentRecord() (recordType uint64, body []byte) {
@@ -130,7 +131,7 @@ func verifySegment(genesis configurationChain, data []byte) (result segmentResul
 			result.headers = append(result.headers, s.state.header)
 		}
 	})
-	result.chain = s.state.chain
+	result.chain, result.expiredHeight = s.state.chain, uint64(s.state.ranges.expiredHeight)
 	if readErr != nil {
 		result.err = readErr
 	}

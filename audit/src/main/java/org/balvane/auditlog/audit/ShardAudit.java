@@ -62,6 +62,7 @@ final class ShardAudit implements Closeable {
     private @Nullable BlockHeader codedEnd;
 
     private long requiredHeight;
+    private long expiredRangeHeight;
     private SegmentRebuilder.@Nullable Replay replay;
     private long segmentCount;
     private long prunedHeight;
@@ -167,7 +168,8 @@ final class ShardAudit implements Closeable {
 
     /** Takes the epochs and log times of a valid segment, which may lie after the audited period. */
     void addTimes(SegmentResult.Valid segment) {
-        retention.addHeader(segment.start());
+        expiredRangeHeight = Math.max(expiredRangeHeight, segment.end().getRanges().expired().lastHeight());
+ retention.addHeader(segment.start());
         retention.addHeader(segment.end().getHeader());
         segment.history()
                 .getActivations()
@@ -178,10 +180,14 @@ final class ShardAudit implements Closeable {
         return hasGapIn(getStartHeight() + 1, Long.MAX_VALUE);
     }
 
-    /** Returns the end of the last gap whose retention has ended, or null. */
+    /**
+     * Returns the end of the last gap whose retention has ended, or null. Deletions remove a start, so a later gap counts only if the ledger
+     * has expired its ranges, as beside a copy that keeps older segments.
+     */
     private Coverage.@Nullable Position findRetentionEnd() {
-
         return coverage.findGaps().reversed().stream()
+                .filter(gap -> gap.start().height() == 0
+                        || (expiredRangeHeight > 0 && gap.end().height() <= expiredRangeHeight + SegmentRebuilder.MAX_START_DISTANCE))
                 .map(Coverage.Span::end)
                 .filter(end -> end.height() > getStartHeight() && retention.hasExpired(end.timeMillis()))
                 .findFirst()

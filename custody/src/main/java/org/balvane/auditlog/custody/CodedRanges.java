@@ -77,6 +77,12 @@ final class CodedRanges implements CodedHistory {
 
     @Override
     public List<SegmentRange> listDamagedRanges() {
+        FragmentStore fragmentStore = store.getFragmentStore();
+        RangeDescriptor last = store.getLastHeld();
+        if (fragmentStore != null && fragmentStore.hasOutage() && last != null && store.isHeld(last.number())) {
+            // Nothing shows whether the store will return, so none of its fragments counts until it does.
+            return List.of(new SegmentRange(getFirstHeight(), last.lastHeight(), getExpiredSize(), last.endIndex()));
+        }
         return store.getSuspects().values().stream()
                 .map(CodedRanges::toSegmentRange)
                 .toList();

@@ -310,6 +310,10 @@ final class Custodian {
         if (!store.scrub(custody, _ -> {})) {
             restoreFile(custody, state);
             LOG.info("Repaired the fragment of {}", custody.range());
+            if (store.getSuspects().size() == 1) {
+                // One absent file may mean an emptied store, so the node counts as failed until it has looked for all.
+                store.addAbsentSuspects();
+            }
         }
         store.getSuspects().remove(lastRepairNumber);
     }

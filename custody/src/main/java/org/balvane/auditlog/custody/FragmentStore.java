@@ -60,6 +60,8 @@ public final class FragmentStore implements Closeable {
 
     /** For reads. It is opened again after an outage, whose cause may be expired credentials. */
     private @Nullable Archive archive;
+    /** Only a read of content ends an outage, since a store may list files that it cannot read. */
+    private volatile boolean hasOutage;
 
     private interface Operation<T> {
         T run(Archive archive) throws IOException;
@@ -110,6 +112,11 @@ public final class FragmentStore implements Closeable {
                 throw e;
             }
         }
+    }
+
+    /** Returns whether a request has failed since the last successful read. Does not block. */
+    boolean hasOutage() {
+        return hasOutage;
     }
 
     RangeLocation locateFile(long number) {
@@ -192,7 +199,7 @@ public final class FragmentStore implements Closeable {
         } catch (NoSuchFileException e) {
             // A proxy without a route, or a store without its bucket, answers every request with "not found".
             if (listBucket(number).contains(number)) {
-                throw createOutage("it lists " + getKey(number) + ", and does not find it");
+                throw recordOutage("it lists " + getKey(number) + ", and does not find it");
             }
             throw e;
         }
@@ -209,10 +216,10 @@ public final class FragmentStore implements Closeable {
             executor.execute(result);
             return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException _) {
-            throw createOutage("it has not answered " + MAX_THREAD_COUNT + " requests");
+            throw recordOutage("it has not answered " + MAX_THREAD_COUNT + " requests");
         } catch (TimeoutException _) {
             result.cancel(true);
-            throw createOutage("it gave no answer within " + timeout.toMillis() + " ms");
+            throw recordOutage("it gave no answer within " + timeout.toMillis() + " ms");
         } catch (InterruptedException _) {
             result.cancel(true);
             Thread.currentThread().interrupt();
@@ -225,11 +232,12 @@ public final class FragmentStore implements Closeable {
                 throw absence;
             }
             closeArchive();
-            throw createOutage(describeFailure(Objects.requireNonNull(e.getCause())));
+            throw recordOutage(describeFailure(Objects.requireNonNull(e.getCause())));
         }
     }
 
-    private HistoryUnavailableException createOutage(String cause) {
+    private HistoryUnavailableException recordOutage(String cause) {
+ hasOutage = true;
         return new HistoryUnavailableException(
                 HistoryUnavailableException.Reason.UNAVAILABLE,
                 "the fragment store " + location + " is unavailable: " + cause);
@@ -311,7 +319,8 @@ public final class FragmentStore implements Closeable {
         private Bytes readExactly(Archive store, long offset, int length) throws IOException {
             Bytes part = store.readRange(key, offset, length);
             FormatException.checkRange("the length of the part at offset " + offset, part.length(), length, length);
-            return part;
+ hasOutage = false;
+ return part;
         }
     }
 }

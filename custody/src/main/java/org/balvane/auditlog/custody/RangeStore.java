@@ -211,6 +211,23 @@ public final class RangeStore {
         return true;
     }
 
+    /** Makes suspects of the held ranges without a file, in the first bucket that has any. */
+    void addAbsentSuspects() throws IOException {
+        boolean hasAdded = false;
+        for (long first = expired.rangeCount(); first < getHeldCount() && !hasAdded; first = CodedLayout.getBucketEnd(first)) {
+            Set<Long> numbers = layout.listBucket(first);
+            if (fragmentStore != null) {
+                numbers.addAll(fragmentStore.listBucket(first));
+            }
+            for (long number = first; number < Math.min(getHeldCount(), CodedLayout.getBucketEnd(first)); number++) {
+                if (!numbers.contains(number)) {
+                    RangeDescriptor range = catalog.read(number).range();
+                    hasAdded |= !isLost(range) && addSuspect(range);
+                }
+            }
+        }
+    }
+
     /** Forgets the ranges from a damaged row of the catalog on. Their files are found again once the rows are restored. */
     void dropDamagedRows() throws IOException {
         if (catalog.dropDamagedRows()) {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.storage.TemporaryDirectory;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -154,6 +156,23 @@ class FragmentStoreTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aNodeLacksItsHistoryWhileItsStoreIsGoneAndUntilItHasRefilledAnEmptyOne() throws Exception {
+        TestNode node = shard.getNode(0);
+        HistoryMaintenance maintenance = node.log.getMaintenance();
+        new TemporaryDirectory(shard.getStoreDirectory(0)).close();
+        assertUnavailable(() -> countIntactFiles(1));
+        assertThat(maintenance.listMissingRanges())
+                .containsExactly(new HistoryMaintenance.MissingRange(1, shard.getCoded().lastHeight(), false));
+
+        Files.createDirectory(shard.getStoreDirectory(0));
+        assertThat(countIntactFiles(1)).isZero();
+        while (node.runStep()) {}
+
+        assertThat(maintenance.listMissingRanges()).isEmpty();
+        assertThat(shard.getStoreLayout(0).listBucket(0)).hasSize((int) shard.getCoded().getCount());
     }
 
     @Test

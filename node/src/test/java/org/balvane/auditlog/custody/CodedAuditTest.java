@@ -1,5 +1,7 @@
 package org.balvane.auditlog.custody;
 
+import org.balvane.auditlog.storage.Disk;
+import org.balvane.auditlog.format.history.RangeSeries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -145,6 +147,24 @@ class CodedAuditTest {
         shard.getNode(0).awaitWrites();
 
         assertThat(data.sealEntries(Duration.ZERO)).isFalse();
+    }
+
+    @Test
+    void aDownloadedArchiveRestoresTheCatalogThatALedgerStateProves() throws Exception {
+        RangeSeries earlier = shard.getCoded();
+        shard.appendBlocks(10);
+        shard.certifyAll();
+        ArchivedCatalog original = new ArchivedCatalog(new DirectoryArchive(directory.resolve("archive")), 0);
+        original.uploadFrom(shard.getDirectory(0));
+        ArchivedCatalog copy = new ArchivedCatalog(new DirectoryArchive(directory.resolve("copy")), 0);
+        original.copyTo(copy.archive());
+        Path data = directory.resolve("data");
+
+        copy.restoreTo(data, new RangeSeries(earlier.lastHeight() + 1, earlier.endIndex(), earlier.statements()));
+        assertThat(data).doesNotExist();
+        copy.restoreTo(data, earlier);
+
+        assertThat(new CustodyCatalog(new Disk(), CodedLayout.of(data).getCatalog()).getSeries()).isEqualTo(earlier);
     }
 
     private void expireStart() throws Exception {

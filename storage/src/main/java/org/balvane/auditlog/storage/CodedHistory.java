@@ -132,7 +132,7 @@ public interface CodedHistory {
     /** Returns the tree size at that height. */
     long getExpiredSize();
 
-    /** Lists the held ranges whose fragments await repair. Does not block. */
+    /** Lists the held ranges whose fragments await repair, or lie in a store that fails. Does not block. */
     List<SegmentRange> listDamagedRanges();
 
     /** Runs {@code query} on the range that holds {@code height}, or on the first that has not expired. It may wait for peers, and throws {@link HistoryUnavailableException}. */

@@ -66,6 +66,11 @@ public final class DataDirectory {
         return member;
     }
 
+    /** Returns the archive to which the segment of {@code range} was pruned. */
+    public String readArchiveLocation(SegmentRange range) {
+        return layout.readArchiveLocation(range);
+    }
+
     public Path getPath() {
         return layout.directory();
     }

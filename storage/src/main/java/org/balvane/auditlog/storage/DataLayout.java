@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -131,5 +132,15 @@ record DataLayout(Path directory) {
 
     Path getPruneMarker(SegmentRange range) {
         return getSegmentDirectory().resolve(range.getRelativePath("pruned"));
+    }
+
+    /** Returns the archive that the marker of a pruned segment names. */
+    String readArchiveLocation(SegmentRange range) {
+        try {
+            String marker = Files.readString(getPruneMarker(range));
+            return marker.substring(marker.indexOf(' ') + 1).strip();
+        } catch (IOException _) {
+            return "unknown";
+        }
     }
 }

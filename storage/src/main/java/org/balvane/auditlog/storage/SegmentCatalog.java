@@ -217,18 +217,12 @@ final class SegmentCatalog {
                 : layout.getSegment(segment.range());
     }
 
-    /** Returns the archive that the marker of a pruned segment names. */
     String readArchiveLocation(SegmentRange range) {
-        try {
-            String marker = Files.readString(layout.getPruneMarker(range));
-            return marker.substring(marker.indexOf(' ') + 1).strip();
-        } catch (IOException _) {
-            return "unknown";
-        }
+        return layout.readArchiveLocation(range);
     }
 
     boolean isPruned(SegmentRange range) {
-        return Files.exists(layout.getPruneMarker(range)) && !Files.exists(layout.getSegment(range));
+        return Files.exists(layout.getPruneMarker(range)) && Files.notExists(layout.getSegment(range));
     }
 
     /**
@@ -330,8 +324,7 @@ final class SegmentCatalog {
     synchronized void discard(SegmentRange range) throws IOException {
         Path path = layout.getSegment(range);
         change(() -> {
-            if (Files.exists(path)) {
-                new DamagedFiles(disk, layout).moveFile(path);
+            if (Disk.exists(path)) { new DamagedFiles(disk, layout).moveFile(path);
             }
             disk.delete(layout.getIndex(range));
             disk.delete(layout.getPrunedHeaders(range));

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.archive;
 
+import org.balvane.auditlog.custody.ArchivedCatalog;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -141,6 +142,7 @@ public final class ArchiveCommand implements Callable<Integer> {
             expected = expected.extendTo(List.of(range));
         }
         transfer.verifyExistingSegments();
+        new ArchivedCatalog(archive.getStore(), shard).uploadFrom(directory.getPath());
         if (sealedEnd != null) {
             transfer.checkHeader(sealedEnd.header());
         }

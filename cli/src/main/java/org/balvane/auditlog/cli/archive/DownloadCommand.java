@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.archive;
 
+import org.balvane.auditlog.custody.ArchivedCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -97,6 +98,7 @@ public final class DownloadCommand implements Callable<Integer> {
                     transfer.copySegment(range, user -> source.useVerifiedCopy(shard, range, null, user));
                 }
                 transfer.verifyExistingSegments();
+        new ArchivedCatalog(source.getStore(), shard).copyTo(target.getStore());
                 if (end != null) {
                     transfer.checkHeader(end);
                 }

@@ -62,6 +62,7 @@ public final class PruneCommand implements Callable<Integer> {
         long byteCount = 0;
         NodeExpiries expiries = NodeExpiries.read(
                 directory, listing, archive.getGenesis(), spec.commandLine().getErr());
+        checkEarlierCopies(directory, archive, listing);
         Expiry expiry = expiries.own();
         if (expiry != null && cutoff.isAfter(expiry.header())) {
             byteCount += directory.expire(expiry);
@@ -126,6 +127,22 @@ public final class PruneCommand implements Callable<Integer> {
         spec.commandLine()
                 .getOut()
                 .println("shard " + shard + ": pruned " + prunedCount + " segments and freed " + byteCount + " bytes");
+    }
+
+    /** An archive has no identity, so this shows whether the location is still the one that earlier runs pruned to. */
+    private static void checkEarlierCopies(DataDirectory directory, VerifiedArchive archive, ArchiveListing listing)
+            throws IOException, VerificationException {
+        SegmentRange last = directory.listPruned().reversed().stream()
+                .filter(range -> directory.readArchiveLocation(range).equals(archive.toString()))
+                .findFirst()
+                .orElse(null);
+        if (last != null
+                && last.lastHeight() > listing.getClaimedExpiryHeight()
+                && listing.listSegments().stream()
+                        .noneMatch(range -> range.firstHeight() <= last.lastHeight() && last.lastHeight() <= range.lastHeight())) {
+            throw new VerificationException("shard " + directory.getOrigin().shard() + ": " + archive + " lacks " + last
+                    + ", which this node has pruned to it, so nothing was deleted; mount the archive's volume, or copy that segment from another archive");
+        }
     }
 
     /** Adds the checkpoints of {@code content}, which must start at one of {@code digests}, unless it is the first segment of a cover. */

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.storage.SegmentStart;
+import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.custody.ArchivedCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,8 +64,7 @@ public final class RecoveryCommand {
     }
 
     @Command(name = "import", description = "Fills an empty data directory from an archive directory.")
-    void importArchive(@Mixin NodeOption node, @Parameters(paramLabel = "ARCHIVE") Path archive) throws IOException {
-        Path shardDirectory = archive.resolve("shards")
+    void importArchive(@Mixin NodeOption node, @Parameters(paramLabel = "ARCHIVE") Path archive) throws IOException, VerificationException { Path shardDirectory = archive.resolve("shards")
                 .resolve(Integer.toString(node.readSettings().shard()));
         List<SegmentFile> segments = SegmentFiles.list(shardDirectory).stream()
                 .filter(file -> file.range() != null)
@@ -70,6 +73,12 @@ public final class RecoveryCommand {
             throw new FormatException(shardDirectory + " holds no segment");
         }
         new RestartFiles(node.getDataDirectory()).importSegments(segments);
+        Snapshot start = SegmentStart.read(segments.getLast().path()).snapshot();
+        if (start != null) {
+            int shard = node.readSettings().shard();
+            LedgerState state = LedgerState.restore(GenesisFile.read(node.getGenesisFile()), shard, start);
+            new ArchivedCatalog(new DirectoryArchive(archive), shard).restoreTo(node.getDataDirectory(), state.getRanges().coded());
+        }
         printLine("imported " + segments.size() + " segments into " + node.getDataDirectory());
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.operations;
 
+import org.balvane.auditlog.format.history.RetentionPolicy;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -99,7 +100,9 @@ final class NodeChecks {
                 return "none; s3_config_file is valid";
             }
             store.checkAvailable();
-            return store + " can be listed";
+            RetentionPolicy policy = RetentionPolicy.find(chain.getNewest());
+            store.checkWritable(policy != null && policy.retentionMillis() != null);
+            return store + " can be listed, written and read";
         } catch (HistoryUnavailableException e) {
             throw new IOException(e.getMessage(), e);
         }

@@ -152,6 +152,20 @@ final class RetentionPolicyIT extends OfflineTestBase {
     }
 
     @Test
+    void pruningRefusesALocationThatLacksWhatWasPrunedToIt() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        Path data = root.resolve("data");
+        runOnArchive("prune", "--before-index", indexes.get(1), data).expectExitCode(0);
+        Files.move(archive, root.resolve("unmounted"));
+        runOnArchive("archive", data).expectExitCode(3);
+        List<SegmentFile> segments = SegmentFiles.list(data);
+
+        assertThat(runOnArchive("prune", "--before-index", indexes.get(4), data).expectExitCode(1).errors())
+                .contains("which this node has pruned to it");
+        assertThat(SegmentFiles.list(data)).isEqualTo(segments);
+    }
+
+    @Test
     void neitherVerifierCountsTheSnapshotOfAFileServer() throws Exception {
         archiveSixWindows();
         Path lost = findSegment(archive, 1);
@@ -164,12 +178,12 @@ final class RetentionPolicyIT extends OfflineTestBase {
     }
 
     @Test
-    void bothVerifiersExcuseAGapAfterTheFirstSegmentOnceItsRetentionHasEnded() throws Exception {
+    void aRetentionExcusesNoSegmentThatIsLostAfterTheStart() throws Exception {
         archiveLog(Map.of("retention_millis", 2000L));
         Files.delete(findSegment(archive, 1));
 
-        runOffline("verify log", archive).expectExitCode(0);
-        assertThat(runGoVerifier("log", archive)).contains("the retention policy expired");
+        assertThat(runOffline("verify log", archive).expectExitCode(1).errors()).contains("missing segment");
+        assertThat(runGoVerifier("log", archive)).contains("no segment holds");
     }
 
     private List<Long> archiveLog(Map<String, Long> settings) throws Exception {
