@@ -120,7 +120,7 @@ class HistorySequenceTest {
                 return "the expiry of the start up to heights " + expireOwnStarts();
             }
             settings.putAll(new HistoryPolicy(4000, 100_000).toSettings());
-            return activateSettings(settings);
+ return activateSettings(random.nextBoolean() ? settings : changeRetention(settings));
         }
         if (unmountedMember >= 0 && choice < 50) {
             Files.move(directory.resolve("unmounted"), shard.getStoreDirectory(unmountedMember));
@@ -159,7 +159,7 @@ class HistorySequenceTest {
                     new ProducerId(chain.getVoters().toArray()[0], 0, 0),
                     chain.createEntries(1 + random.nextInt(40), 300));
         }
-        int windowCount = choice < 80 ? 4 : 70;
+        int windowCount = choice < 75 ? 4 : 140;
         shard.appendWindows(windowCount);
         return "new blocks and " + windowCount + " windows";
     }
