@@ -168,8 +168,9 @@ final class ShardAudit implements Closeable {
 
     /** Takes the epochs and log times of a valid segment, which may lie after the audited period. */
     void addTimes(SegmentResult.Valid segment) {
-        expiredRangeHeight = Math.max(expiredRangeHeight, segment.end().getRanges().expired().lastHeight());
- retention.addHeader(segment.start());
+        expiredRangeHeight =
+                Math.max(expiredRangeHeight, segment.end().getRanges().expired().lastHeight());
+        retention.addHeader(segment.start());
         retention.addHeader(segment.end().getHeader());
         segment.history()
                 .getActivations()
@@ -187,7 +188,8 @@ final class ShardAudit implements Closeable {
     private Coverage.@Nullable Position findRetentionEnd() {
         return coverage.findGaps().reversed().stream()
                 .filter(gap -> gap.start().height() == 0
-                        || (expiredRangeHeight > 0 && gap.end().height() <= expiredRangeHeight + SegmentRebuilder.MAX_START_DISTANCE))
+                        || (expiredRangeHeight > 0
+                                && gap.end().height() <= expiredRangeHeight + SegmentRebuilder.MAX_START_DISTANCE))
                 .map(Coverage.Span::end)
                 .filter(end -> end.height() > getStartHeight() && retention.hasExpired(end.timeMillis()))
                 .findFirst()

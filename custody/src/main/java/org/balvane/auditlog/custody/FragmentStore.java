@@ -237,7 +237,7 @@ public final class FragmentStore implements Closeable {
     }
 
     private HistoryUnavailableException recordOutage(String cause) {
- hasOutage = true;
+        hasOutage = true;
         return new HistoryUnavailableException(
                 HistoryUnavailableException.Reason.UNAVAILABLE,
                 "the fragment store " + location + " is unavailable: " + cause);
@@ -319,8 +319,8 @@ public final class FragmentStore implements Closeable {
         private Bytes readExactly(Archive store, long offset, int length) throws IOException {
             Bytes part = store.readRange(key, offset, length);
             FormatException.checkRange("the length of the part at offset " + offset, part.length(), length, length);
- hasOutage = false;
- return part;
+            hasOutage = false;
+            return part;
         }
     }
 }

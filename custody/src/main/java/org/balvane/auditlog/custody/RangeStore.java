@@ -214,7 +214,9 @@ public final class RangeStore {
     /** Makes suspects of the held ranges without a file, in the first bucket that has any. */
     void addAbsentSuspects() throws IOException {
         boolean hasAdded = false;
-        for (long first = expired.rangeCount(); first < getHeldCount() && !hasAdded; first = CodedLayout.getBucketEnd(first)) {
+        for (long first = expired.rangeCount();
+                first < getHeldCount() && !hasAdded;
+                first = CodedLayout.getBucketEnd(first)) {
             Set<Long> numbers = layout.listBucket(first);
             if (fragmentStore != null) {
                 numbers.addAll(fragmentStore.listBucket(first));

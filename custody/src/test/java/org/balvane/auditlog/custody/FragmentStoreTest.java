@@ -1,7 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.storage.TemporaryDirectory;
-import org.balvane.auditlog.storage.HistoryMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,9 +22,11 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.DirectoryArchive;
 import org.balvane.auditlog.storage.Disk;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.TemporaryDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,14 +165,16 @@ class FragmentStoreTest {
         new TemporaryDirectory(shard.getStoreDirectory(0)).close();
         assertUnavailable(() -> countIntactFiles(1));
         assertThat(maintenance.listMissingRanges())
-                .containsExactly(new HistoryMaintenance.MissingRange(1, shard.getCoded().lastHeight(), false));
+                .containsExactly(
+                        new HistoryMaintenance.MissingRange(1, shard.getCoded().lastHeight(), false));
 
         Files.createDirectory(shard.getStoreDirectory(0));
         assertThat(countIntactFiles(1)).isZero();
         while (node.runStep()) {}
 
         assertThat(maintenance.listMissingRanges()).isEmpty();
-        assertThat(shard.getStoreLayout(0).listBucket(0)).hasSize((int) shard.getCoded().getCount());
+        assertThat(shard.getStoreLayout(0).listBucket(0))
+                .hasSize((int) shard.getCoded().getCount());
     }
 
     @Test

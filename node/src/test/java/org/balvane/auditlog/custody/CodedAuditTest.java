@@ -1,7 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.storage.Disk;
-import org.balvane.auditlog.format.history.RangeSeries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -28,9 +26,11 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.history.HistoryPolicy;
+import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.storage.Disk;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,7 +164,8 @@ class CodedAuditTest {
         assertThat(data).doesNotExist();
         copy.restoreTo(data, earlier);
 
-        assertThat(new CustodyCatalog(new Disk(), CodedLayout.of(data).getCatalog()).getSeries()).isEqualTo(earlier);
+        assertThat(new CustodyCatalog(new Disk(), CodedLayout.of(data).getCatalog()).getSeries())
+                .isEqualTo(earlier);
     }
 
     private void expireStart() throws Exception {

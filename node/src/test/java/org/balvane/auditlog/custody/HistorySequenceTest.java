@@ -120,7 +120,7 @@ class HistorySequenceTest {
                 return "the expiry of the start up to heights " + expireOwnStarts();
             }
             settings.putAll(new HistoryPolicy(4000, 100_000).toSettings());
- return activateSettings(random.nextBoolean() ? settings : changeRetention(settings));
+            return activateSettings(random.nextBoolean() ? settings : changeRetention(settings));
         }
         if (unmountedMember >= 0 && choice < 50) {
             Files.move(directory.resolve("unmounted"), shard.getStoreDirectory(unmountedMember));

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.storage;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;

@@ -375,7 +375,8 @@ public final class HistoryMaintenance {
                     IndexFile.open(path, catalog.getOrigin(), range).end();
             return new Bounds(SegmentStart.read(path).snapshot(), last);
         } catch (IndexFile.DamagedIndexException e) {
-            if (Disk.exists(catalog.getLayout().getPruneMarker(range))) { throw new IOException("the segment that was copied back is incomplete or damaged, and has no index", e);
+            if (Disk.exists(catalog.getLayout().getPruneMarker(range))) {
+                throw new IOException("the segment that was copied back is incomplete or damaged, and has no index", e);
             }
             // This throws if the index only failed to open, as it does without a free file descriptor.
             try (ReadableFile input = catalog.getDisk().openZeroFilling(path)) {

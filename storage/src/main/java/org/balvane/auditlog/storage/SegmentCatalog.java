@@ -324,7 +324,8 @@ final class SegmentCatalog {
     synchronized void discard(SegmentRange range) throws IOException {
         Path path = layout.getSegment(range);
         change(() -> {
-            if (Disk.exists(path)) { new DamagedFiles(disk, layout).moveFile(path);
+            if (Disk.exists(path)) {
+                new DamagedFiles(disk, layout).moveFile(path);
             }
             disk.delete(layout.getIndex(range));
             disk.delete(layout.getPrunedHeaders(range));

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.archive;
 
-import org.balvane.auditlog.custody.ArchivedCatalog;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ErrorHandler;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.custody.ArchivedCatalog;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ColdStorageException;

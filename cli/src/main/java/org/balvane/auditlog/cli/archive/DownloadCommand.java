@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.archive;
 
-import org.balvane.auditlog.custody.ArchivedCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.balvane.auditlog.archive.ShardTransfer;
 import org.balvane.auditlog.archive.VerifiedArchive;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.custody.ArchivedCatalog;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
@@ -98,7 +98,7 @@ public final class DownloadCommand implements Callable<Integer> {
                     transfer.copySegment(range, user -> source.useVerifiedCopy(shard, range, null, user));
                 }
                 transfer.verifyExistingSegments();
-        new ArchivedCatalog(source.getStore(), shard).copyTo(target.getStore());
+                new ArchivedCatalog(source.getStore(), shard).copyTo(target.getStore());
                 if (end != null) {
                     transfer.checkHeader(end);
                 }

@@ -139,9 +139,11 @@ public final class PruneCommand implements Callable<Integer> {
         if (last != null
                 && last.lastHeight() > listing.getClaimedExpiryHeight()
                 && listing.listSegments().stream()
-                        .noneMatch(range -> range.firstHeight() <= last.lastHeight() && last.lastHeight() <= range.lastHeight())) {
-            throw new VerificationException("shard " + directory.getOrigin().shard() + ": " + archive + " lacks " + last
-                    + ", which this node has pruned to it, so nothing was deleted; mount the archive's volume, or copy that segment from another archive");
+                        .noneMatch(range ->
+                                range.firstHeight() <= last.lastHeight() && last.lastHeight() <= range.lastHeight())) {
+            throw new VerificationException(
+                    "shard " + directory.getOrigin().shard() + ": " + archive + " lacks " + last
+                            + ", which this node has pruned to it, so nothing was deleted; mount the archive's volume, or copy that segment from another archive");
         }
     }
 

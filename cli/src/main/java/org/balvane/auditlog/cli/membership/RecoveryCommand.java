@@ -1,14 +1,11 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.Snapshot;
-import org.balvane.auditlog.storage.SegmentStart;
-import org.balvane.auditlog.storage.DirectoryArchive;
-import org.balvane.auditlog.custody.ArchivedCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.balvane.auditlog.custody.ArchivedCatalog;
 import org.balvane.auditlog.custody.CatalogRebuilder;
 import org.balvane.auditlog.custody.FragmentInventory;
 import org.balvane.auditlog.custody.FragmentStore;
@@ -19,6 +16,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.history.RangeSeries;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -27,11 +25,13 @@ import org.balvane.auditlog.node.LostBranch;
 import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.node.SigningKeys;
 import org.balvane.auditlog.storage.CopyMarker;
+import org.balvane.auditlog.storage.DirectoryArchive;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.LostBranchFiles;
 import org.balvane.auditlog.storage.RestartFiles;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentStart;
 import org.balvane.auditlog.storage.StoreListener;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,7 +64,9 @@ public final class RecoveryCommand {
     }
 
     @Command(name = "import", description = "Fills an empty data directory from an archive directory.")
-    void importArchive(@Mixin NodeOption node, @Parameters(paramLabel = "ARCHIVE") Path archive) throws IOException, VerificationException { Path shardDirectory = archive.resolve("shards")
+    void importArchive(@Mixin NodeOption node, @Parameters(paramLabel = "ARCHIVE") Path archive)
+            throws IOException, VerificationException {
+        Path shardDirectory = archive.resolve("shards")
                 .resolve(Integer.toString(node.readSettings().shard()));
         List<SegmentFile> segments = SegmentFiles.list(shardDirectory).stream()
                 .filter(file -> file.range() != null)
@@ -77,7 +79,8 @@ public final class RecoveryCommand {
         if (start != null) {
             int shard = node.readSettings().shard();
             LedgerState state = LedgerState.restore(GenesisFile.read(node.getGenesisFile()), shard, start);
-            new ArchivedCatalog(new DirectoryArchive(archive), shard).restoreTo(node.getDataDirectory(), state.getRanges().coded());
+            new ArchivedCatalog(new DirectoryArchive(archive), shard)
+                    .restoreTo(node.getDataDirectory(), state.getRanges().coded());
         }
         printLine("imported " + segments.size() + " segments into " + node.getDataDirectory());
     }

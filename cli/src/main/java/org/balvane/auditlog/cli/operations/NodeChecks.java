@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.operations;
 
-import org.balvane.auditlog.format.history.RetentionPolicy;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -16,6 +15,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.node.SigningKeys;

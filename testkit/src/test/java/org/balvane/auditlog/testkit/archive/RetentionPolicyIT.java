@@ -160,7 +160,9 @@ final class RetentionPolicyIT extends OfflineTestBase {
         runOnArchive("archive", data).expectExitCode(3);
         List<SegmentFile> segments = SegmentFiles.list(data);
 
-        assertThat(runOnArchive("prune", "--before-index", indexes.get(4), data).expectExitCode(1).errors())
+        assertThat(runOnArchive("prune", "--before-index", indexes.get(4), data)
+                        .expectExitCode(1)
+                        .errors())
                 .contains("which this node has pruned to it");
         assertThat(SegmentFiles.list(data)).isEqualTo(segments);
     }
