@@ -51,7 +51,7 @@ public final class SegmentRebuilder {
     private final Path output;
     private final Origin origin;
 
-    /** Unverified checkpoints that a range may lack: where the first rebuilt segment can start, and where the directories' oldest ones do. */
+    /** Unverified checkpoints that a range may lack: where the first rebuilt segment can start, and where the directories' own do after a gap. */
     private final Map<BlockHeader, List<CertifiedHeader>> joiningCheckpoints = new HashMap<>();
 
     private ConfigurationChain chain;
@@ -180,14 +180,17 @@ public final class SegmentRebuilder {
     private void readSegmentStarts(CodedDirectory directory) {
         try {
             chain = chain.extendAll(DataDirectory.open(directory.path()).readSuccessors());
-            for (SegmentFile file :
-                    SegmentFiles.list(directory.path()).stream().limit(1).toList()) {
-                try (SegmentReader reader = SegmentReader.open(file)) {
-                    Snapshot start = reader.getStart();
-                    if (start != null) {
-                        addJoiningCheckpoint(start.certified());
+            long coveredHeight = 0;
+            for (SegmentFile file : SegmentFiles.list(directory.path())) {
+                if (file.firstHeight() > coveredHeight + 1) {
+                    try (SegmentReader reader = SegmentReader.open(file)) {
+                        Snapshot start = reader.getStart();
+                        if (start != null) {
+                            addJoiningCheckpoint(start.certified());
+                        }
                     }
                 }
+                coveredHeight = Math.max(coveredHeight, file.range() == null ? file.firstHeight() : file.range().lastHeight());
             }
         } catch (IOException | FormatException | VerificationException _) {
             // The verification of that directory's segments reports it.

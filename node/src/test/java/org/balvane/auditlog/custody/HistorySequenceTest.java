@@ -75,7 +75,8 @@ class HistorySequenceTest {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("history.first.seed", 1);
-        return LongStream.range(firstSeed, firstSeed + Integer.getInteger("history.seed.count", 6));
+        // Seed 9 audits directories that keep the segments before the first range.
+        return LongStream.concat(LongStream.range(firstSeed, firstSeed + Integer.getInteger("history.seed.count", 6)), LongStream.of(9)).distinct();
     }
 
     @ParameterizedTest
