@@ -190,7 +190,9 @@ public final class SegmentRebuilder {
                         }
                     }
                 }
-                coveredHeight = Math.max(coveredHeight, file.range() == null ? file.firstHeight() : file.range().lastHeight());
+                coveredHeight = Math.max(
+                        coveredHeight,
+                        file.range() == null ? file.firstHeight() : file.range().lastHeight());
             }
         } catch (IOException | FormatException | VerificationException _) {
             // The verification of that directory's segments reports it.

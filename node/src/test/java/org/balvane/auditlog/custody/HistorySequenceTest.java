@@ -76,7 +76,10 @@ class HistorySequenceTest {
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("history.first.seed", 1);
         // Seed 9 audits directories that keep the segments before the first range.
-        return LongStream.concat(LongStream.range(firstSeed, firstSeed + Integer.getInteger("history.seed.count", 6)), LongStream.of(9)).distinct();
+        return LongStream.concat(
+                        LongStream.range(firstSeed, firstSeed + Integer.getInteger("history.seed.count", 6)),
+                        LongStream.of(9))
+                .distinct();
     }
 
     @ParameterizedTest
