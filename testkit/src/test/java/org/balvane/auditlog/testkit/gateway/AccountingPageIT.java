@@ -369,6 +369,30 @@ final class AccountingPageIT {
     }
 
     @Test
+    void aBrowserShowsOtherPatientsOnlyInAPractitionersAccounting() throws Exception {
+        List<String> patients =
+                IntStream.range(0, 7).mapToObj(index -> "Patient/ward" + index).toList();
+        appendRecord(FhirSearchIT.createEvent("ward", 8, "Practitioner/ward", patients));
+        appendRecord(FhirSearchIT.createEvent("visitor", 8, "Patient/visitor", List.of("Patient/ward0")));
+        appendRecord(FhirSearchIT.createEvent("unnamed", 8, "Practitioner/ward", List.of("Patient/ward0"))
+                .replace("\"entity\":[", "\"entity\":[{\"name\":\"Jane Roe\",\"role\":{\"code\":\"1\"}},"));
+        try (Browser browser = new Browser(root.resolve("withholding"))) {
+            browser.addPasswords(gateway.readToken("reader"));
+            browser.openPage(formatUrl(gateway, "/accounting"));
+
+            searchInBrowser(browser, "Patient/ward0");
+            assertThat(browser.evaluateScript("document.body.innerText"))
+                    .contains("3 events", "(withheld: another patient)")
+                    .doesNotContain("Roe", "visitor", "ward1");
+
+            browser.evaluateScript("document.forms[0].agent.value = 'Practitioner/ward'");
+            searchInBrowser(browser, "");
+            assertThat(browser.evaluateScript("document.body.innerText"))
+                    .contains(String.join("; ", patients), "Jane Roe");
+        }
+    }
+
+    @Test
     void aBrowserExplainsADownloadAfterARestart() throws Exception {
         try (GatewayProcess other = new GatewayProcess(cluster, 3, "http.timeout_seconds = 60").start();
                 Browser browser = new Browser(root.resolve("downloading"))) {
