@@ -59,14 +59,12 @@ final class PeerView implements RequestScheduler.Network {
 
     @Override
     public boolean isInboundPathIdle() {
-        return estimator.computeInboundQueueMillis() < MAX_IDLE_QUEUE_MILLIS
-                && estimator.getLoopDelayMillis() < RequestWindow.JITTER_MILLIS;
+        return isDownlinkIdle() && estimator.getLoopDelayMillis() < RequestWindow.JITTER_MILLIS;
     }
 
     @Override
-    public boolean isOnlyEventLoopSlow() {
-        return estimator.getLoopDelayMillis() >= RequestWindow.JITTER_MILLIS
-                && estimator.computeInboundQueueMillis() < MAX_IDLE_QUEUE_MILLIS;
+    public boolean isDownlinkIdle() {
+        return estimator.computeInboundQueueMillis() < MAX_IDLE_QUEUE_MILLIS;
     }
 
     /** Returns the time after which a message that a peer sent unasked is late. */

@@ -37,8 +37,8 @@ final class RequestScheduler<K> {
         /** Returns whether heartbeats arrive without queueing, in this node's downlink or before its event loop. */
         boolean isInboundPathIdle();
 
-        /** Returns whether heartbeats queue before this node's event loop, and not in its downlink. */
-        boolean isOnlyEventLoopSlow();
+        /** Returns whether heartbeats pass this node's downlink without queueing, however slow its event loop is. */
+        boolean isDownlinkIdle();
     }
 
     /**
@@ -118,8 +118,9 @@ final class RequestScheduler<K> {
             shardBytesPerSecond = 0;
             return nextDueMillis;
         }
-        if (network.isOnlyEventLoopSlow()) {
-            // Replies are late whatever the window is, and with a smaller one this node would only fall further behind.
+        if (network.isDownlinkIdle() && !network.isInboundPathIdle()) {
+            // A slow event loop makes replies late whatever the window is, and with a smaller one this node would only
+            // fall further behind.
             window.raiseTo(shardBytesPerSecond);
         }
         MemberSet usable = network.getUsablePeers();
@@ -171,7 +172,7 @@ final class RequestScheduler<K> {
      */
     void recordShardRate(long bytesPerSecond) {
         shardBytesPerSecond = bytesPerSecond;
-        if (!replyTimes.hasLargeSample()) {
+        if (!replyTimes.hasLargeSample() && network.isDownlinkIdle()) {
             window.raiseTo(bytesPerSecond);
         }
     }

@@ -75,15 +75,11 @@ final class DownloadModel implements RequestScheduler.Network {
 
     @Override
     public boolean isInboundPathIdle() {
-        return !isEventLoopSlow && isLinkIdle();
+        return !isEventLoopSlow && isDownlinkIdle();
     }
 
     @Override
-    public boolean isOnlyEventLoopSlow() {
-        return isEventLoopSlow && isLinkIdle();
-    }
-
-    private boolean isLinkIdle() {
+    public boolean isDownlinkIdle() {
         return linkIdleMillis - nowMillis < 10;
     }
 

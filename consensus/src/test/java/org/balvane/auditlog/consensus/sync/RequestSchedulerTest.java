@@ -55,6 +55,19 @@ class RequestSchedulerTest {
     }
 
     @Test
+    void shardRateDoesNotOpenTheWindowOfAFullDownlink() {
+        DownloadModel model = new DownloadModel(44, 25, 50);
+        model.addItems(5000, BLOCK_BYTES);
+        model.runFor(60);
+        assertThat(model.isDownlinkIdle()).isFalse();
+
+        model.scheduler.recordShardRate(40 * BLOCK_BYTES);
+        model.runFor(10);
+
+        assertThat(model.requests).hasSize(1);
+    }
+
+    @Test
     void slowEventLoopDoesNotShrinkTheWindowBelowTheShardRate() {
         DownloadModel model = new DownloadModel(44, 1000, 50);
         long bytesPerSecond = 40 * BLOCK_BYTES;
