@@ -43,7 +43,11 @@ public final class BundlePool {
     static final int RUN_COST_BYTES = 4096;
 
     private static final long SHARED_BYTES = 64 * 1024 * 1024;
+    /** Each run costs every node a signature check. A member has this many per block, whatever the others send. */
     static final int MAX_RUNS_PER_MEMBER = 16;
+
+    /** Further runs per block, for the producers of any members that have waited longest. */
+    private static final int MAX_SHARED_RUN_COUNT = 128;
 
     /** Every selection visits every queue, so a queue counts as this many bytes of its account. */
     static final long QUEUE_COST_BYTES = 16 * 1024;
@@ -324,21 +328,21 @@ public final class BundlePool {
     private Map<Integer, Share> collectShares(LedgerState tip, long byteLimit) {
         offered = false;
         Map<Integer, Share> shares = new TreeMap<>();
-        producers.entrySet().stream()
-                .sorted(Comparator.comparingLong(entry -> entry.getValue().waitingSinceMillis))
-                .forEach(entry -> {
-                    Run run = findLongestRun(entry.getKey(), entry.getValue(), tip, byteLimit);
-                    if (run != null) {
-                        Share share = shares.computeIfAbsent(
-                                entry.getKey().member(),
-                                member -> new Share(member, shares.size(), excessCosts[member]));
-                        if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
-                            share.runs.add(run);
-                        } else {
-                            offered = true;
-                        }
-                    }
-                });
+        List<Map.Entry<ProducerId, Producer>> entries = new ArrayList<>(producers.entrySet());
+        entries.sort(Comparator.comparingLong(entry -> entry.getValue().waitingSinceMillis));
+        int sharedRunCount = 0;
+        for (Map.Entry<ProducerId, Producer> entry : entries) {
+            Run run = findLongestRun(entry.getKey(), entry.getValue(), tip, byteLimit);
+            if (run != null) {
+                Share share = shares.computeIfAbsent(
+                        entry.getKey().member(), member -> new Share(member, shares.size(), excessCosts[member]));
+                if (share.runs.size() < MAX_RUNS_PER_MEMBER || sharedRunCount++ < MAX_SHARED_RUN_COUNT) {
+                    share.runs.add(run);
+                } else {
+                    offered = true;
+                }
+            }
+        }
         return shares;
     }
 

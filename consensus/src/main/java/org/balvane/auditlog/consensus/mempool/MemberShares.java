@@ -24,7 +24,7 @@ public final class MemberShares {
     private final List<SlidingSum> bytesByMember =
             Stream.generate(SlidingSum::new).limit(Limits.MAX_MEMBER_COUNT).toList();
 
-    /** By member: when a block last had as many of its producers as a block takes. */
+    /** By member: when a block last had as many of its producers as every block has room for. */
     private final long[] runLimitMillis = new long[Limits.MAX_MEMBER_COUNT];
 
     public MemberShares(Context context, LoadMeter loadMeter) {

@@ -156,7 +156,7 @@ class ComplaintScenarioTest {
         scenario.assertStableFor(25_000);
     }
 
-    /** A block takes only 16 producers of one member, so the last of them waits for seconds under any leader. */
+    /** With 16 producers per block, they would wait for 3 s (journal/many-producers-wait-seconds.md). */
     @Test
     void memberWithAThousandProducersEndsNoTerm() {
         Settings settings = Scenario.createSettings(4);
@@ -166,8 +166,11 @@ class ComplaintScenarioTest {
         for (int count = 0; count < 1000; count++) {
             scenario.shard.getWorkload().addProducer(member, 2000);
         }
+        List<Long> latenciesMillis = Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
 
         scenario.assertStableFor(15_000);
+
+        assertThat(Scenario.computePercentile(latenciesMillis, 99)).isLessThan(1000);
     }
 
     private static Settings createSaturatedSettings(int memberCount) {
