@@ -39,8 +39,9 @@ final class MtuSearch {
         this.candidateLengths = ascendingLengths.reversed();
     }
 
+    /** A check sends at the length that it has confirmed, since its end comes later than the followers' progress timeout. */
     int getDatagramLength() {
-        return datagramLength;
+        return checkedLength > 0 ? checkedLength : datagramLength;
     }
 
     void recordOutcome(PathMonitor.SentBatch batch, boolean isLost) {
@@ -54,7 +55,7 @@ final class MtuSearch {
     }
 
     int computeDataCount(int batchLength) {
-        return Math.ceilDiv(batchLength, datagramLength - FragmentHeader.LENGTH);
+        return Math.ceilDiv(batchLength, getDatagramLength() - FragmentHeader.LENGTH);
     }
 
     /** Advances by one tick and returns the lengths to probe now. {@code isProbeDue} is the path monitor's request. */

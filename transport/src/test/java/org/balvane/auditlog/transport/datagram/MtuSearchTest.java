@@ -28,6 +28,19 @@ class MtuSearchTest {
     }
 
     @Test
+    void usesAShorterLengthFromTheFirstProbesUntilTheLongerOnePasses() {
+        for (int i = 0; i < 3; i++) {
+            recordBatch(100_000, 0, true);
+        }
+        search.advanceTick(true, false).forEach(length -> recordBatch(0, length, length > 1400));
+        assertThat(search.getDatagramLength()).isEqualTo(1372);
+        assertThat(search.computeDataCount(100_000)).isEqualTo(74);
+
+        search.advanceTick(true, false).forEach(length -> recordBatch(0, length, false));
+        assertThat(search.getDatagramLength()).isEqualTo(8972);
+    }
+
+    @Test
     void keepsItsLengthAndRarelyProbesUnderRandomLoss() {
         Random random = new Random(1);
         for (int second = 0; second < 3600; second++) {
