@@ -1,10 +1,12 @@
 package org.balvane.auditlog.consensus.congestion;
 
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.progress.PathSample;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the rate at which this node sends (journal/congestion-control.md). It acts once per round, the time that the
@@ -41,8 +43,18 @@ public final class CongestionController {
     /** The longest queue in which a node competes with another flow. Behind a longer one, a leader has to hand over. */
     private static final long MAX_COMPETING_QUEUE_MILLIS = 3 * Context.TICK_MILLIS;
 
+    private record Limits(double rate, double capacity, double congestedRate, double reservedRate, double step, double clearRoundCount) {}
+
     private final CongestionSignal queueSignal = new CongestionSignal(QUEUE_THRESHOLD_MILLIS);
     private final CongestionSignal lossSignal = new CongestionSignal(LOSS_THRESHOLD);
+    private final RandomLossDetector randomLoss = new RandomLossDetector();
+
+    /** The state before the decrease with which {@link #randomLoss} began its test. */
+    private @Nullable Limits limitsBeforeCongestion;
+
+    /** Whether loss caused that decrease, with no bottleneck known and at a rate near the earlier deliveries. */
+    private boolean isFirstSignLoss;
+
     private double rate = UNLIMITED_RATE;
     private double sendRate;
     private double peakRate;
@@ -101,12 +113,18 @@ public final class CongestionController {
         return (long) Math.ceil(rate);
     }
 
+    /** Returns the rate of loss above {@link #LOSS_THRESHOLD} that does not depend on the send rate, or 0. */
+    double getRandomLossRate() {
+        return randomLoss.getLossRate();
+    }
+
     /**
      * Returns whether there was congestion recently, and the last rounds used most of the pacing rate. Congestion that
-     * lasts while this node sends little has another cause.
+     * lasts while this node sends little has another cause. New loss counts once it has proved not to be random,
+     * because saturation lowers the parity and moves messages to TCP.
      */
     public boolean isSaturated() {
-        return isCapacityKnown() && !isDelayConstant && 2 * (isCongested ? sendRate : usedRate) > rate;
+        return isCapacityKnown() && !(isFirstSignLoss && randomLoss.isTesting()) && !isDelayConstant && 2 * (isCongested ? sendRate : usedRate) > rate;
     }
 
     /**
@@ -143,7 +161,11 @@ public final class CongestionController {
      * tick. Returns whether the rate fell.
      */
     public boolean finishRound(
-            long roundMillis, long sentBytes, double roundPeakRate, PathSample sample, boolean arePeersSaturated) {
+            long roundMillis, long sentBytes, double roundPeakRate, PathSample rawSample, boolean arePeersSaturated) {
+        if (randomLoss.recordRound(rawSample, (double) sentBytes / roundMillis)) {
+            undoDecreases();
+        }
+        PathSample sample = randomLoss.subtractRandomLoss(rawSample);
         // A sample reports on this round and, except after a decrease, on the previous one.
         double sampledSendRate = Math.max(sendRate, (double) sentBytes / roundMillis);
         double sampledPeakRate = Math.max(isCongested ? 0 : peakRate, roundPeakRate);
@@ -171,6 +193,11 @@ public final class CongestionController {
         if (verdicts.contains(CongestionSignal.Verdict.CONGESTED)
                 && !isDelayUnrelated
                 && sampledSendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
+            // Saturated peers fill each other's downlinks, so their loss outlasts any one sender's decrease.
+            if (!isCongested && !arePeersSaturated && randomLoss.startTest(sample)) {
+                limitsBeforeCongestion = new Limits(rate, capacity, congestedRate, reservedRate, step, clearRoundCount);
+                isFirstSignLoss = !isCapacityKnown() && sampledSendRate < GAIN * capacity && getSignificantLossRate(sample) > LOSS_THRESHOLD / 2;
+            }
             // After a decrease the sample covers only this round, and an idle one shows nothing of the capacity.
             if (!isCongested || sendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
                 lowerCapacity(
@@ -206,6 +233,17 @@ public final class CongestionController {
             increaseRate(sample, peakRate * deliveredShare, packetRate);
         }
         return false;
+    }
+
+    private void undoDecreases() {
+        Limits limits = Objects.requireNonNull(limitsBeforeCongestion);
+        rate = limits.rate();
+        capacity = limits.capacity();
+        congestedRate = limits.congestedRate();
+        reservedRate = limits.reservedRate();
+        step = limits.step();
+        clearRoundCount = limits.clearRoundCount();
+        isCongested = false;
     }
 
     /** A flow that reacts only to loss takes whatever a decrease frees (journal/leader-yields-its-link-to-a-tcp-flow.md). */

@@ -26,6 +26,9 @@ public final class Uplink {
     /** Neither parity nor spare chunks make up for this loss. */
     private static final double OVERFLOW_LOSS_RATE = 0.25;
 
+    /** The parity of one batch reliably repairs this many expected packet losses. */
+    private static final int REPAIRABLE_LOSS_COUNT = 12;
+
     private final Context context;
     private final ReplicaHost host;
     private final BlockTree tree;
@@ -201,6 +204,11 @@ public final class Uplink {
     /** Returns the bytes that may leave at once. The buffers of a path are usually in proportion to its delay. */
     public long getMaxBurstBytes() {
         return Math.max(2 * BURST_MILLIS, estimator.getHopMillis() / 3) * getQuorumRate();
+    }
+
+    /** Returns the length of the longest message whose parity can repair the present random loss. */
+    public long getMaxRepairableBytes() {
+        return (long) (REPAIRABLE_LOSS_COUNT * Message.PACKET_BYTES / controller.getRandomLossRate());
     }
 
     /** Returns how long the waiting messages of {@code priority} take at the pacing rate. */

@@ -52,6 +52,39 @@ class CongestionControllerTest {
     }
 
     @Test
+    void lossThatOutlastsADecreaseRestoresTheEarlierRate() {
+        startRandomLoss();
+
+        for (int round = 0; round < 20; round++) {
+            assertThat(finishRound(3 * CAPACITY, new PathSample(40, 0.17, 1000, 3 * CAPACITY, 50)))
+                    .isFalse();
+        }
+        assertThat(controller.getRate()).isEqualTo(CongestionController.UNLIMITED_RATE);
+        assertThat(controller.isSaturated()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.5, 40", "0.17, 100"})
+    void bottleneckBehindRandomLossIsCongestion(double lossRate, long queueMillis) {
+        startRandomLoss();
+
+        assertThat(finishRound(3 * CAPACITY, new PathSample(queueMillis, lossRate, 1000, 2 * CAPACITY, 50)))
+                .isTrue();
+    }
+
+    @Test
+    void lossThatEndsWithADecreaseIsASaturation() {
+        finishUnlimitedRounds(2 * CAPACITY, 0);
+        finishRound(2 * CAPACITY, new PathSample(0, 0.2, 1000, CAPACITY, 50));
+        assertThat(controller.isSaturated()).isFalse();
+
+        finishRound(9000, createSample(0, 9000));
+
+        assertThat(controller.getRate()).isLessThan(2 * CAPACITY);
+        assertThat(controller.isSaturated()).isTrue();
+    }
+
+    @Test
     void longQueueIsDrainedBeforeTheRateReturns() {
         finishRound(3 * CAPACITY, createSample(1000, CAPACITY));
         assertThat(controller.getRate()).isEqualTo(5000);
@@ -281,6 +314,14 @@ class CongestionControllerTest {
         congest();
         finishRound(100, createSample(60, 100));
         assertThat(controller.getRate()).isGreaterThan(8000);
+    }
+
+    /** The first samples after the decrease have too few packets to show the loss. */
+    private void startRandomLoss() {
+        assertThat(finishRound(CAPACITY, new PathSample(0, 0.17, 1000, CAPACITY, 50)))
+                .isTrue();
+        finishRound(CAPACITY / 2, new PathSample(40, 0.1, 20, CAPACITY / 2, 50));
+        finishRound(CAPACITY / 2, new PathSample(40, 0.18, 200, CAPACITY / 2, 50));
     }
 
     private void congest() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
@@ -34,6 +35,7 @@ public final class DatagramTransport {
     private final byte[] scratch = new byte[FragmentHeader.MAX_BATCH_LENGTH + ReedSolomon.MAX_CHUNK_COUNT];
 
     private final BufferPool buffers = new BufferPool();
+    private final UplinkLossEstimator uplinkLoss;
     private boolean isFlushScheduled;
 
     /** Creates a transport that accepts from each peer the messages per second that {@code getMessageRate} gives for the peer count. */
@@ -42,6 +44,7 @@ public final class DatagramTransport {
         this.ownMember = ownMember;
         this.getMessageRate = getMessageRate;
         this.socket = new UdpSocket(endpoint.getEventLoop(), this::readDatagram);
+        this.uplinkLoss = new UplinkLossEstimator(() -> Arrays.stream(sessions).filter(Objects::nonNull).map(DatagramSession::getPath), getClock());
     }
 
     /** Returns whether this platform has the system calls that the transport needs. Linux does. */
@@ -95,6 +98,10 @@ public final class DatagramTransport {
     PeerLimits getLimits() {
         int peerCount = endpoint.getPeerConfiguration().getVoterCount() - 1;
         return PeerLimits.compute(peerCount, getMessageRate.applyAsInt(peerCount));
+    }
+
+    public UplinkLossEstimator getUplinkLoss() {
+        return uplinkLoss;
     }
 
     BufferPool getBuffers() {

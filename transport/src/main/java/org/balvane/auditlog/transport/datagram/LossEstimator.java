@@ -6,8 +6,11 @@ package org.balvane.auditlog.transport.datagram;
  * itself.
  */
 final class LossEstimator {
-    /** Consecutive samples above this rate mean congestion, which parity would only make worse. */
+    /** On a saturated link, consecutive samples above this rate mean congestion, which parity would only make worse. */
     private static final double CONGESTION_LOSS_RATE = 0.12;
+
+    /** Otherwise parity repairs up to this rate, under which TCP would stall. */
+    private static final double REPAIRABLE_LOSS_RATE = 0.25;
 
     private static final int CONGESTION_SAMPLE_COUNT = 3;
     private static final int SAMPLE_FRAGMENT_COUNT = 400;
@@ -26,12 +29,17 @@ final class LossEstimator {
     private int congestedSampleCount;
     private int consecutiveLostCount;
     private boolean sampleHasBurst;
+    private boolean isSaturated;
     private boolean hasBaseline;
     private int baselineSentCount;
     private int baselineReceivedCount;
 
     double getLossRate() {
         return lossRate < MIN_LOSS_RATE ? 0 : lossRate;
+    }
+
+    void setSaturated(boolean newIsSaturated) {
+        isSaturated = newIsSaturated;
     }
 
     /** Excludes the fragments sent so far, such as those lost in an outage, from the next sample. */
@@ -66,7 +74,7 @@ final class LossEstimator {
     }
 
     private void recordSample(double sample) {
-        boolean isCongested = sample > CONGESTION_LOSS_RATE;
+        boolean isCongested = sample > (isSaturated ? CONGESTION_LOSS_RATE : REPAIRABLE_LOSS_RATE);
         congestedSampleCount = isCongested ? congestedSampleCount + 1 : 0;
         if (!isCongested && !sampleHasBurst) {
             lossRate += (sample - lossRate) * Math.max(SAMPLE_WEIGHT, 1.0 / ++sampleCount);

@@ -24,6 +24,9 @@ public final class PathMonitor {
     private static final int MAX_UNACKNOWLEDGED_COUNT = 2048;
     private static final int MAX_PROBE_COUNT = 16;
 
+    /** The chunks of about three blocks at the peak load of 45 members. */
+    private static final int RECENT_PACKET_COUNT = 32;
+
     /** Feedback is overdue this long after a round trip, which leaves TCP time to deliver before a leader is suspected. */
     private static final int OVERDUE_MILLIS = 250;
 
@@ -48,6 +51,7 @@ public final class PathMonitor {
     private long unacknowledgedBytes;
     private long reportedPacketCount;
     private long lostPacketCount;
+    private double recentLossRate;
     private int lastSentCount;
     private int lastReceivedCount;
 
@@ -110,6 +114,15 @@ public final class PathMonitor {
         return lossEstimator.getLossRate();
     }
 
+    /** Returns the loss rate of about the last {@link #RECENT_PACKET_COUNT} packets, bursts included. */
+    double getRecentLossRate() {
+        return recentLossRate;
+    }
+
+    void setSaturated(boolean isSaturated) {
+        lossEstimator.setSaturated(isSaturated);
+    }
+
     public void recordBatch(SentBatch batch) {
         unacknowledged.add(batch);
         unacknowledgedBytes += batch.length();
@@ -165,9 +178,8 @@ public final class PathMonitor {
         if (newest.number() == feedback.newestBatch()) {
             // What was lost while the path was closed says nothing about it now.
             if (newest.probeLength() == 0) {
-                reportedPacketCount += newest.fragmentCount() - lastSentCount;
-                lostPacketCount +=
-                        (newest.fragmentCount() - lastSentCount) - (feedback.fragmentCount() - lastReceivedCount);
+                int sentCount = newest.fragmentCount() - lastSentCount;
+                recordPackets(sentCount, sentCount - (feedback.fragmentCount() - lastReceivedCount));
             }
             lastSentCount = newest.fragmentCount();
             lastReceivedCount = feedback.fragmentCount();
@@ -225,6 +237,15 @@ public final class PathMonitor {
 
     public long getLostPacketCount() {
         return lostPacketCount;
+    }
+
+    private void recordPackets(int sentCount, int lostCount) {
+        reportedPacketCount += sentCount;
+        lostPacketCount += lostCount;
+        if (sentCount > 0) {
+            double sample = Math.clamp((double) lostCount / sentCount, 0, 1);
+            recentLossRate += (sample - recentLossRate) * sentCount / (sentCount + RECENT_PACKET_COUNT);
+        }
     }
 
     private boolean isFeedbackOverdue() {

@@ -22,10 +22,10 @@
  * </table>
  *
  * <p>The bitmap is both the acknowledgement and the replay window, and the fragment count gives the loss rate that
- * sizes the parity. Padded probes open a path and find its MTU among 1280, 1400, 1500 and the interface's (at most
+ * sizes the parity. Heavy loss on most paths sizes it at once for all of them. Padded probes open a path and find its MTU among 1280, 1400, 1500 and the interface's (at most
  * 32,000). If none of these passes, as under IPsec, where Linux refuses segmentation offload, the path sends datagrams
  * of 1,200 bytes without offload. When long datagrams are lost and shorter ones arrive, new probes find the smaller
- * MTU in about 2 s. A larger one is probed every minute.
+ * MTU within a tick and a round trip. A larger one is probed every minute.
  *
  * <table>
  *   <tr><th>Traffic moves to TCP when
@@ -39,7 +39,7 @@
  *       <td>The next acknowledgement
  *   <tr><td>Nothing is acknowledged for 1 s
  *       <td>A probe is acknowledged
- *   <tr><td>Over 12% are lost in each of three consecutive samples of 400 fragments
+ *   <tr><td>Over 25%, or 12% on a saturated link, are lost in each of three consecutive samples of 400 fragments
  *       <td>A probe is acknowledged after a pause of 1 s, which doubles up to 8 s
  * </table>
  *

@@ -139,6 +139,9 @@ public final class Mesh {
 
     public void setConditions(SendConditions newConditions) {
         conditions = newConditions;
+        if (datagrams != null) {
+            datagrams.getUplinkLoss().setSaturated(newConditions.isSaturated());
+        }
     }
 
     /** Returns the peers whose connections are open and not silent. */

@@ -29,6 +29,14 @@ class LossEstimatorTest {
     }
 
     @Test
+    void followsHeavyLossThatParityRepairs() {
+        for (int i = 0; i < 40; i++) {
+            assertThat(recordSample(68)).isTrue();
+        }
+        assertThat(estimator.getLossRate()).isBetween(0.169, 0.171);
+    }
+
+    @Test
     void ignoresBursts() {
         for (int lostCount : new int[] {30, 0, 390, 200, 0, 390}) {
             for (int i = 0; i < lostCount / 10; i++) {
@@ -42,6 +50,7 @@ class LossEstimatorTest {
 
     @Test
     void reportsCongestionOncePerThreeLossySamples() {
+        estimator.setSaturated(true);
         for (int i = 0; i < 2; i++) {
             assertThat(recordSample(60)).isTrue();
             assertThat(recordSample(60)).isTrue();

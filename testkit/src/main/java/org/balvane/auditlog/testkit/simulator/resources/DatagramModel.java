@@ -112,7 +112,7 @@ public final class DatagramModel {
             }
         }
         PacketTrain data = splitBatch(pendingLength);
-        int parityCount = protection.computeParityCount(data.packetCount(), path.getLossRate());
+        int parityCount = protection.computeParityCount(data.packetCount(), route.sender.uplinkLoss.getLossRate(path));
         PacketTrain train = data.withPacketCount(data.packetCount() + parityCount);
         recordWireBytes((double) train.getWireBytes());
         route.model.recordOperations("batches", 1);

@@ -11,6 +11,7 @@ import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.datagram.Protection;
+import org.balvane.auditlog.transport.datagram.UplinkLossEstimator;
 import org.balvane.auditlog.transport.mesh.SendConditions;
 import org.balvane.auditlog.transport.mesh.TrafficClass;
 import org.balvane.auditlog.transport.mesh.TrafficPolicy;
@@ -47,6 +48,7 @@ public final class MeshModel {
 
     final Host host;
     final Processor processor;
+    final UplinkLossEstimator uplinkLoss;
 
     private final ResourceModel model;
     private final int quorum;
@@ -62,6 +64,7 @@ public final class MeshModel {
         this.host = host;
         this.processor = processor;
         this.quorum = quorum;
+        uplinkLoss = new UplinkLossEstimator(() -> peers.values().stream().map(peer -> peer.datagrams().getPath()), model.loop::getTimeMillis);
         votingPeers = MemberSet.ofAll(model.memberCount);
         host.schedule(model.random.nextInt(Endpoint.TICK_MILLIS), this::advanceTick);
     }
@@ -74,6 +77,7 @@ public final class MeshModel {
     public void setVotingState(MemberSet newVotingPeers, SendConditions newConditions) {
         votingPeers = newVotingPeers;
         conditions = newConditions;
+        uplinkLoss.setSaturated(newConditions.isSaturated());
     }
 
     public void send(MeshModel recipient, EncodedMessage message) {

@@ -17,6 +17,7 @@ public final class ResourceModel {
     final ResourceProfile profile;
     final EventLoop loop;
     final int[] linkDelayMillis = new int[Limits.MAX_MEMBER_COUNT];
+    final double[] extraLossRates = new double[Limits.MAX_MEMBER_COUNT];
     final RandomGenerator random;
     final int memberCount;
 
@@ -76,6 +77,11 @@ public final class ResourceModel {
     /** Adds {@code delayMillis} to each direction of the link of {@code member}. */
     public void setLinkDelayMillis(int member, int delayMillis) {
         linkDelayMillis[member] = delayMillis;
+    }
+
+    /** Drops a further {@code lossRate} of the packets that {@code member} sends, at random. */
+    public void setExtraLossRate(int member, double lossRate) {
+        extraLossRates[member] = lossRate;
     }
 
     /** Starts an upload from {@code member} to a host outside the cluster. */

@@ -54,9 +54,11 @@ final class Route {
     }
 
     private PacketTrain dropRandomPackets(PacketTrain train) {
+        double lossRate = model.profile.lossRate()
+                + (1 - model.profile.lossRate()) * model.extraLossRates[sender.host.getMember()];
         int survivorCount = 0;
         for (int i = 0; i < train.packetCount(); i++) {
-            survivorCount += model.random.nextDouble() < model.profile.lossRate() ? 0 : 1;
+            survivorCount += model.random.nextDouble() < lossRate ? 0 : 1;
         }
         return train.withPacketCount(survivorCount);
     }
