@@ -2,6 +2,7 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,16 @@ final class AdmissionLimitTest {
         runLoad(5000, 100, 300, 200);
         assertThat(refusedBytes).isZero();
         assertThat(queuedBytes).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "refused bytes")
+    void slowdownOfThreeSecondsCausesNoRefusal() {
+        runLoad(5000, 100, 100, 200);
+        runLoad(3000, 100, 40, 200);
+        runLoad(5000, 100, 300, 200);
+
+        assertThat(refusedBytes).as("refused bytes").isZero();
     }
 
     @Test

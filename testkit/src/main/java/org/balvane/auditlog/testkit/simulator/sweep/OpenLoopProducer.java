@@ -35,7 +35,6 @@ final class OpenLoopProducer {
     record Arrival(long createdMillis, int entryCount, long endSequence) {}
 
     private final SimulatedShard shard;
-    private final SimulatedNode node;
     private final ProducerId id;
     private final Signer key;
     private final ClientCertificate certificate;
@@ -45,6 +44,7 @@ final class OpenLoopProducer {
 
     private final Queue<Arrival> pendingArrivals = new ArrayDeque<>();
     private final List<Bundle> pendingBundles = new ArrayList<>();
+    private SimulatedNode node;
     private ProducerState signedEnd = ProducerState.INITIAL;
     private double entriesPerSecond;
     private double dueEntryCount;
@@ -67,6 +67,12 @@ final class OpenLoopProducer {
 
     int getMember() {
         return id.member();
+    }
+
+    /** Submits the pending and all later bundles to {@code newNode}. */
+    void setNode(SimulatedNode newNode) {
+        node = newNode;
+        acceptedBundleCount = 0;
     }
 
     void setEntriesPerSecond(double rate) {

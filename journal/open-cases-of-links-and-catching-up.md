@@ -1,0 +1,15 @@
+# Open cases of lossy links and catching up
+
+Independent testers (models) found these beside the [loss bursts](loss-bursts-depose-healthy-leader.md). None is fixed. Each has an expected failure, and
+the causes below were read from the code unless they say otherwise.
+
+| Case | Test | What is known | Next step |
+|---|---|---|---|
+| The backlog of a healed partition delays the majority | `RejoinScenarioTest` | The simulator shows it once the minority's producers move to nodes of the majority. The tester traced a node's own bundles waiting behind its guests' on the way to the leader. Under saturation both share one TCP queue | Give guests' forwards the `BULK` class, or bound their window while the node's own bundles wait |
+| A wiped node replays the whole log before it votes | `RejoinScenarioTest` | `SnapshotSync.isFarBehind` counts blocks and not bytes | Count bytes too, once a node that has skipped history counts as failed until it has filled the gap |
+| A slowdown of 3 s causes refusals | `AdmissionLimitTest` | The client's own figures cannot tell it from the onset of an overload, which `overloadAfterAStallIsLimitedWithinThreePeriods` requires it to limit after 1.5 s. Loss bursts of 15% no longer cause such a slowdown | Let the node report that the shard is below its recent throughput, as it reports its warm-up |
+| Loss above 25% stalls a leader | `LossBurstScenarioTest` | The circuit breaker moves the path to TCP, and above 35% neither parity nor the rate follows. A batch has at most 32 parity packets, which receivers enforce | Such a leader should hand over at once |
+| A new leader whose delay rises by 60 ms is deposed | `SaturationSweepTest` | `DelayStepDetector` needs a step of 100 ms, and `RandomLossDetector` needs loss. A shorter step takes four rounds of decreases to count as external, and the rate then returns only to the deliveries | Undo the decreases when the delay is level after the first one |
+| A quorum that needs five narrow links misses P8 | `BareQuorumScenarioTest` | The request window again opens only on an idle downlink ([the trace](restarts-under-load.md)). `leaderWhoseLinkAloneLimitsAFastShardIsReplaced`, for which that change was reverted, passes beside the fix of loss bursts; why it failed is still untraced | Let a snapshot cancel the replies that are under way |
+
+The random campaign has no resource model, so it draws no such bursts. The fault schedules cannot add loss to single members yet.
