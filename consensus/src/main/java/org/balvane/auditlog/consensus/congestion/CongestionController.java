@@ -43,7 +43,13 @@ public final class CongestionController {
     /** The longest queue in which a node competes with another flow. Behind a longer one, a leader has to hand over. */
     private static final long MAX_COMPETING_QUEUE_MILLIS = 3 * Context.TICK_MILLIS;
 
-    private record Limits(double rate, double capacity, double congestedRate, double reservedRate, double step, double clearRoundCount) {}
+    private record Limits(
+            double rate,
+            double capacity,
+            double congestedRate,
+            double reservedRate,
+            double step,
+            double clearRoundCount) {}
 
     private final CongestionSignal queueSignal = new CongestionSignal(QUEUE_THRESHOLD_MILLIS);
     private final CongestionSignal lossSignal = new CongestionSignal(LOSS_THRESHOLD);
@@ -124,7 +130,10 @@ public final class CongestionController {
      * because saturation lowers the parity and moves messages to TCP.
      */
     public boolean isSaturated() {
-        return isCapacityKnown() && !(isFirstSignLoss && randomLoss.isTesting()) && !isDelayConstant && 2 * (isCongested ? sendRate : usedRate) > rate;
+        return isCapacityKnown()
+                && !(isFirstSignLoss && randomLoss.isTesting())
+                && !isDelayConstant
+                && 2 * (isCongested ? sendRate : usedRate) > rate;
     }
 
     /**
@@ -196,7 +205,9 @@ public final class CongestionController {
             // Saturated peers fill each other's downlinks, so their loss outlasts any one sender's decrease.
             if (!isCongested && !arePeersSaturated && randomLoss.startTest(sample)) {
                 limitsBeforeCongestion = new Limits(rate, capacity, congestedRate, reservedRate, step, clearRoundCount);
-                isFirstSignLoss = !isCapacityKnown() && sampledSendRate < GAIN * capacity && getSignificantLossRate(sample) > LOSS_THRESHOLD / 2;
+                isFirstSignLoss = !isCapacityKnown()
+                        && sampledSendRate < GAIN * capacity
+                        && getSignificantLossRate(sample) > LOSS_THRESHOLD / 2;
             }
             // After a decrease the sample covers only this round, and an idle one shows nothing of the capacity.
             if (!isCongested || sendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {

@@ -177,7 +177,9 @@ public final class BlockSchedule {
         long chunkBytes = Math.max(
                 Math.max(rate, Math.min(rate * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES)),
                 rate * uplink.getMinBlockMillis() / followerCount);
-        return dataChunkCount.getAsInt() * Math.clamp(chunkBytes, Message.PACKET_BYTES, Math.min(MAX_CHUNK_BYTES, uplink.getMaxRepairableBytes()));
+        return dataChunkCount.getAsInt()
+                * Math.clamp(
+                        chunkBytes, Message.PACKET_BYTES, Math.min(MAX_CHUNK_BYTES, uplink.getMaxRepairableBytes()));
     }
 
     /** Returns the time between blocks below which their fixed costs would saturate limited links. */

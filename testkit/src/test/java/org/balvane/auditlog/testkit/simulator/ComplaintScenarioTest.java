@@ -166,7 +166,8 @@ class ComplaintScenarioTest {
         for (int count = 0; count < 1000; count++) {
             scenario.shard.getWorkload().addProducer(member, 2000);
         }
-        List<Long> latenciesMillis = Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
 
         scenario.assertStableFor(15_000);
 

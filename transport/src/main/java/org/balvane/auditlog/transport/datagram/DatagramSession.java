@@ -127,7 +127,8 @@ public final class DatagramSession {
         }
         int batchLength = BATCH_OVERHEAD + pendingLength;
         int dataCount = pendingMessages.isEmpty() ? 1 : mtu.computeDataCount(batchLength);
-        int parityCount = protection.computeParityCount(dataCount, transport.getUplinkLoss().getLossRate(path));
+        int parityCount = protection.computeParityCount(
+                dataCount, transport.getUplinkLoss().getLossRate(path));
         sendBatch(pendingMessages, dataCount, parityCount, mtu.getDatagramLength());
         if (!pendingMessages.isEmpty()) {
             List<DatagramMessage> reliableMessages = protection == Protection.RELIABLE

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.format.Bytes;
@@ -44,7 +44,8 @@ public final class DatagramTransport {
         this.ownMember = ownMember;
         this.getMessageRate = getMessageRate;
         this.socket = new UdpSocket(endpoint.getEventLoop(), this::readDatagram);
-        this.uplinkLoss = new UplinkLossEstimator(() -> Arrays.stream(sessions).filter(Objects::nonNull).map(DatagramSession::getPath), getClock());
+        this.uplinkLoss = new UplinkLossEstimator(
+                () -> Arrays.stream(sessions).filter(Objects::nonNull).map(DatagramSession::getPath), getClock());
     }
 
     /** Returns whether this platform has the system calls that the transport needs. Linux does. */

@@ -64,7 +64,8 @@ public final class MeshModel {
         this.host = host;
         this.processor = processor;
         this.quorum = quorum;
-        uplinkLoss = new UplinkLossEstimator(() -> peers.values().stream().map(peer -> peer.datagrams().getPath()), model.loop::getTimeMillis);
+        uplinkLoss = new UplinkLossEstimator(
+                () -> peers.values().stream().map(peer -> peer.datagrams().getPath()), model.loop::getTimeMillis);
         votingPeers = MemberSet.ofAll(model.memberCount);
         host.schedule(model.random.nextInt(Endpoint.TICK_MILLIS), this::advanceTick);
     }
