@@ -77,7 +77,6 @@ final class SaturationSweepTest {
     }
 
     @Test
-    @ExpectedFailure(message = "light-p99")
     void narrowFollowersThatNoQuorumNeedsKeepTheirP99() {
         LongStream.rangeClosed(17, 48)
                 .forEach(seed -> assertNoFailure(new SweepCase(Variant.FOLLOWERS, 7, 50, 70, 0.1, 50, 1.2, 1, seed)));
