@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +56,21 @@ class LongChainTest {
                 .isInstanceOf(FormatException.class)
                 .hasMessageContaining("all configuration changes");
         assertThat(chain.createSnapshot(chain.getHeight()).encode().length()).isLessThan(MAX_MESSAGE_BYTES / 2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "all configuration changes")
+    void smallChangeCanFollowALongChain() {
+        TestCluster cluster = new TestCluster(4, 1);
+        TestChain chain = new TestChain(cluster, 0);
+        List<Member> members = cluster.chain.getNewest().members();
+        for (int epoch = 1; epoch <= 33; epoch++) {
+            chain.activateConfiguration(
+                    members,
+                    IntStream.range(epoch << 16, (epoch + 1) << 16).mapToObj(number -> new ClientId(0, number)).toList());
+        }
+
+        chain.getState().getConfigurations().checkCapacity(chain.signConfiguration(members, List.of()).configuration());
     }
 
     @Test

@@ -64,7 +64,7 @@ final class RevocationRestorer {
         }
     }
 
-    private static boolean isOfPredecessor(Revocation revocation, ConfigurationChain known) {
+    static boolean isOfPredecessor(Revocation revocation, ConfigurationChain known) {
         Configuration issuing = RevocationStore.findIssuingConfiguration(revocation, known);
         int member = revocation.getMember();
         return issuing == null

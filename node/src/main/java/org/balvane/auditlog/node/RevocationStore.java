@@ -1,5 +1,8 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.format.CertificateRevocation;
+import org.balvane.auditlog.format.CertificateHolder;
+import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * The signed revocations that this node has seen, one file each in {@code revocations} beside the genesis file. The ledger keeps no signatures,
  * and a disaster recovery returns it to an earlier state, so they are logged again from here. Thread-safe.
  */
-final class RevocationStore {
+public final class RevocationStore {
     private static final Logger LOG = LoggerFactory.getLogger(RevocationStore.class);
     private static final String EXTENSION = ".revocation";
 
@@ -56,6 +59,15 @@ final class RevocationStore {
         } catch (NoSuchFileException _) {
             // Nothing has been revoked.
         }
+    }
+
+    /** Returns whether a revocation that is stored beside {@code genesisFile} ends the certificate of {@code holder} that starts at {@code start}. */
+    public static boolean isRevoked(Path genesisFile, ConfigurationChain chain, CertificateHolder holder, Instant start) throws IOException {
+        return new RevocationStore(genesisFile, chain).list().stream()
+                .anyMatch(revocation -> revocation instanceof CertificateRevocation ofCertificates
+                        && ofCertificates.holder().equals(holder)
+ && !RevocationRestorer.isOfPredecessor(revocation, chain)
+                        && start.getEpochSecond() < ofCertificates.cutoffSeconds());
     }
 
     /** Returns the newest configuration that has the admin key of {@code revocation} for its member, or null. */

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.operations;
 
+import org.balvane.auditlog.format.CertificateHolder;
+import org.balvane.auditlog.node.RevocationStore;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -180,6 +182,10 @@ final class NodeChecks {
         Identity expected = new Identity.Node(settings.member(), settings.shard());
         if (!identity.equals(expected)) {
             throw new CertificateException("the certificate belongs to " + identity + "; expected " + expected);
+        }
+        if (RevocationStore.isRevoked(
+                file.resolveSibling(settings.genesisFile()), chain, CertificateHolder.ofNode(settings.member(), settings.shard()), credentials.getStart())) {
+            throw new CertificateException("the certificate is revoked; expected the one that 'revocation sign --node' has issued");
         }
         return CheckReport.checkExpiry(credentials.getExpiry());
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.ControlRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
@@ -340,6 +341,22 @@ class MemberCommandsTest {
 
         assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml")))
                 .contains("needs it until its shard has activated epoch 1");
+    }
+
+    @Test
+    void checkFailsForACertificateThatAStoredRevocationEnds() throws Exception {
+        runMemberCommand(0, "join", "--new-cluster");
+        Path certificate = home.resolve("shards/0/node.pem");
+        byte[] backup = Files.readAllBytes(certificate);
+        Path signed = directory.resolve("r.json");
+        runCommand(0, "revocation", "sign", "--genesis", genesis, "--directory", home, "--node=0", "--output", signed);
+        Files.writeString(
+                Files.createDirectory(home.resolve("revocations")).resolve("0.revocation"),
+                ControlRecord.CODEC.encode(RevocationFile.read(signed)).toBase64());
+
+        Files.write(certificate, backup);
+
+        assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml"))).contains("the certificate is revoked");
     }
 
     @Test
