@@ -1,6 +1,5 @@
 package org.balvane.auditlog.ledger;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -67,10 +67,14 @@ class LongChainTest {
         for (int epoch = 1; epoch <= 33; epoch++) {
             chain.activateConfiguration(
                     members,
-                    IntStream.range(epoch << 16, (epoch + 1) << 16).mapToObj(number -> new ClientId(0, number)).toList());
+                    IntStream.range(epoch << 16, (epoch + 1) << 16)
+                            .mapToObj(number -> new ClientId(0, number))
+                            .toList());
         }
 
-        chain.getState().getConfigurations().checkCapacity(chain.signConfiguration(members, List.of()).configuration());
+        chain.getState()
+                .getConfigurations()
+                .checkCapacity(chain.signConfiguration(members, List.of()).configuration());
     }
 
     @Test

@@ -1,19 +1,19 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.format.CertificateRevocation;
-import org.balvane.auditlog.format.CertificateHolder;
-import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertificateHolder;
+import org.balvane.auditlog.format.CertificateRevocation;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -62,12 +62,14 @@ public final class RevocationStore {
     }
 
     /** Returns whether a revocation that is stored beside {@code genesisFile} ends the certificate of {@code holder} that starts at {@code start}. */
-    public static boolean isRevoked(Path genesisFile, ConfigurationChain chain, CertificateHolder holder, Instant start) throws IOException {
-        return new RevocationStore(genesisFile, chain).list().stream()
-                .anyMatch(revocation -> revocation instanceof CertificateRevocation ofCertificates
-                        && ofCertificates.holder().equals(holder)
- && !RevocationRestorer.isOfPredecessor(revocation, chain)
-                        && start.getEpochSecond() < ofCertificates.cutoffSeconds());
+    public static boolean isRevoked(Path genesisFile, ConfigurationChain chain, CertificateHolder holder, Instant start)
+            throws IOException {
+        return new RevocationStore(genesisFile, chain)
+                .list().stream()
+                        .anyMatch(revocation -> revocation instanceof CertificateRevocation ofCertificates
+                                && ofCertificates.holder().equals(holder)
+                                && !RevocationRestorer.isOfPredecessor(revocation, chain)
+                                && start.getEpochSecond() < ofCertificates.cutoffSeconds());
     }
 
     /** Returns the newest configuration that has the admin key of {@code revocation} for its member, or null. */

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.cli.operations;
 
-import org.balvane.auditlog.format.CertificateHolder;
-import org.balvane.auditlog.node.RevocationStore;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -11,6 +9,7 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.custody.FragmentStore;
+import org.balvane.auditlog.format.CertificateHolder;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -20,6 +19,7 @@ import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.history.RetentionPolicy;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.node.NodeSettings;
+import org.balvane.auditlog.node.RevocationStore;
 import org.balvane.auditlog.node.SigningKeys;
 import org.balvane.auditlog.storage.CopyMarker;
 import org.balvane.auditlog.storage.DataDirectory;
@@ -184,8 +184,12 @@ final class NodeChecks {
             throw new CertificateException("the certificate belongs to " + identity + "; expected " + expected);
         }
         if (RevocationStore.isRevoked(
-                file.resolveSibling(settings.genesisFile()), chain, CertificateHolder.ofNode(settings.member(), settings.shard()), credentials.getStart())) {
-            throw new CertificateException("the certificate is revoked; expected the one that 'revocation sign --node' has issued");
+                file.resolveSibling(settings.genesisFile()),
+                chain,
+                CertificateHolder.ofNode(settings.member(), settings.shard()),
+                credentials.getStart())) {
+            throw new CertificateException(
+                    "the certificate is revoked; expected the one that 'revocation sign --node' has issued");
         }
         return CheckReport.checkExpiry(credentials.getExpiry());
     }

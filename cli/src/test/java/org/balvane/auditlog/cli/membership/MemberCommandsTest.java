@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.ControlRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
@@ -20,6 +19,7 @@ import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ConfigurationExtension;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
@@ -356,7 +356,8 @@ class MemberCommandsTest {
 
         Files.write(certificate, backup);
 
-        assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml"))).contains("the certificate is revoked");
+        assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml")))
+                .contains("the certificate is revoked");
     }
 
     @Test
