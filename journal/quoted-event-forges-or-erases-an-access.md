@@ -24,5 +24,18 @@ is in `Extraction.mentions`, which only produces omissions. Readers apply the sa
 `BatchParserTest.keepsTheBytesOfARecordThatQuotesEvents`, `routesAWrappedEventOnlyWithARecordPointer` and `noPartOfAnOversizeRecordIsAnEvent`.
 
 **Cost.** Events inside other JSON need `record_pointer`, and those that are already stored are omissions. A forgery that 4850d3b2 split off
-its record is stored as a bare event, which no reader can recognize. In a `lines` source whose users can write whole unindented lines, a line
-is still an event.
+its record is stored as a bare event, which no reader can recognize. That 4850d3b2 stored a record under `record_pointer` is not in its bytes, so
+such events are omissions too.
+
+## What the first fix missed
+
+An independent tester (a model) broke it in three ways.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A failed login forged an event in PostgreSQL's `stderr` | The user and database names in `log_line_prefix` get no tab after a newline | `TextLogGuard` indents an event in a file that starts like a text log. A setting alone was rejected: off by default it hides every file of events, and on by default it fixes nothing | `PatientKeysIT.aLineOfATextLogIsAnEventOnlyIfItsSourceSaysSo` |
+| One patient's lookup showed another's event | Each split event kept the envelope, in which the shipper had repeated the line | A repetition is replaced too. An envelope with any other mention becomes a separate record | `EventExtractorTest.noEventOfASplitEnvelopeShowsAnother` |
+| rsyslog's file of RFC 5424 messages had no events | Its tag has no colon | The colon is optional after a host, which may not be a log level | `EventExtractorTest.keepsEnvelopeOfOneEvent` |
+
+A file of events that starts with other text now needs `has_events = true`. A text log that a shipper posts over HTTP has no start to
+examine, so a whole line of it is still an event.

@@ -50,6 +50,9 @@ final class EventSearchTest extends ClientTestBase {
                 "\t%1$s",
                 "<134>1 - db postgres - - - #011%1$s",
                 "<134>Jan  8 10:00:00 db STATEMENT:  %1$s",
+                "2027-01-10T10:00:00Z WARN query: %1$s",
+                "2027-01-10T10:00:00Z query: %1$s",
+                "2027-01-10T10:00:00Z INFO query %1$s",
                 "%1$s */ SELECT 1"
             })
     void aMentionIsAnOmissionAndNoMatch(String template) throws Exception {

@@ -74,7 +74,7 @@ public record GatewaySettings(
                             "",
                             "fhir_base",
                             "",
-                            "allow_network_file_system",
+                            "has_events", false, "allow_network_file_system",
                             false)));
 
     public record Http(String host, int port, boolean useTls, int maxConnections, int timeoutSeconds) {
@@ -166,6 +166,7 @@ public record GatewaySettings(
      * @param keyPointer the JSON Pointer of each record's routing keys, or empty
      * @param recordPointer the JSON Pointer at which each line wraps its record, or empty
      * @param fhirBase as for a {@link Caller}
+     * @param hasEvents whether a line may be an audit event even in a file that starts like a text log
      */
     public record FileSource(
             String name,
@@ -175,7 +176,8 @@ public record GatewaySettings(
             String keyPointer,
             String recordPointer,
             String fhirBase,
-            boolean allowNetworkFileSystem) {
+            boolean allowNetworkFileSystem,
+ boolean hasEvents) {
         public FileSource {
             checkFhirBase("files", fhirBase);
             checkPointer("key_pointer", keyPointer, format);
@@ -183,7 +185,7 @@ public record GatewaySettings(
         }
 
         public FileSource(String name, String directory, String pattern, LogFormat format) {
-            this(name, directory, pattern, format, "", "", "", false);
+            this(name, directory, pattern, format, "", "", "", false, false);
         }
 
         public RecordRouter createRouter() {

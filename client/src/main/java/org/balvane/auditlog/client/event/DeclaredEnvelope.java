@@ -1,5 +1,8 @@
 package org.balvane.auditlog.client.event;
 
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
@@ -13,10 +16,10 @@ import tools.jackson.databind.node.StringNode;
  * as <code>{"auditlog_record_pointer":POINTER,"record":ORIGINAL}</code>.
  *
  * @param record the original
- * @param prefix with {@code suffix}, the stored bytes around the value at the pointer
+ * @param prefix with {@code suffix}, the stored bytes around {@code storedValue}, the value at the pointer
  * @param content that value, decoded if {@code isString}
  */
-record DeclaredEnvelope(Bytes record, Bytes prefix, Bytes content, boolean isString, Bytes suffix) {
+record DeclaredEnvelope(Bytes record, Bytes prefix, Bytes storedValue, Bytes content, boolean isString, Bytes suffix) {
     private static final String POINTER_PROPERTY = "auditlog_record_pointer";
     private static final String START = "{\"" + POINTER_PROPERTY + "\":";
     private static final Bytes START_BYTES = Bytes.fromUtf8(START);
@@ -48,7 +51,7 @@ record DeclaredEnvelope(Bytes record, Bytes prefix, Bytes content, boolean isStr
             int end = start + value.length();
             return new DeclaredEnvelope(
                     record,
-                    stored.slice(0, start),
+                    stored.slice(0, start), value,
                     isString ? JsonRecords.encodeKey(JsonRecords.parse(value).asString()) : value,
                     isString,
                     stored.slice(end, stored.length() - end));
@@ -57,9 +60,19 @@ record DeclaredEnvelope(Bytes record, Bytes prefix, Bytes content, boolean isStr
         }
     }
 
-    /** Returns the slices of this envelope with {@code data} as its content. */
-    List<Bytes> replaceContent(Bytes data) {
-        return List.of(prefix, isString ? Bytes.fromUtf8(new StringNode(data.toUtf8()).toString()) : data, suffix);
+    /** Returns the stored bytes around the value, and around each repetition of it, such as a shipper's copy of the original line. */
+    List<Bytes> listGaps() {
+        String text = RecordFraming.decodeText(storedValue);
+        return Stream.of(prefix, suffix)
+                .flatMap(side -> Stream.of(RecordFraming.decodeText(side).split(Pattern.quote(text), -1)))
+                .map(gap -> Bytes.wrap(gap.getBytes(StandardCharsets.ISO_8859_1)))
+                .toList();
+    }
+
+    /** Returns the slices of this envelope with {@code data} as its content. {@code gaps} is the result of {@link #listGaps}. */
+    List<Bytes> joinGaps(List<Bytes> gaps, Bytes data) {
+        Bytes value = isString ? Bytes.fromUtf8(new StringNode(data.toUtf8()).toString()) : data;
+        return gaps.stream().flatMap(gap -> Stream.of(value, gap)).skip(1).toList();
     }
 
     private static @Nullable Bytes findValue(@Nullable Bytes value, JsonPointer pointer) {

@@ -93,6 +93,11 @@ public final class EventExtractor {
         return wrapped.events().isEmpty() ? extractEvents(record, defaultServer) : wrapped;
     }
 
+    /** Returns whether {@code text} starts with a syslog header, a JSON object or XML, as a file of events does and a text log does not. */
+    public static boolean hasStructuredStart(Bytes text) {
+        return RecordFraming.hasStructuredStart(text);
+    }
+
     /**
      * Returns true only if {@code record} is one well-formed FHIR event that neither names nor contains any of {@code patients}. It
      * takes a fifth of the time of {@link #extractEvents}, and returns false for any record that may encode a key.
@@ -154,12 +159,22 @@ public final class EventExtractor {
             return false;
         }
         addEnvelopeContext(envelope.record());
-        int envelopeLength = envelope.prefix().length() + envelope.suffix().length();
-        events.replaceAll(event -> event.withSlices(
-                !budget.tryAddBytes(envelopeLength + 2 * event.getLength())
-                                || event.data().equals(envelope.content())
-                        ? List.of(record)
-                        : envelope.replaceContent(event.data())));
+        if (events.size() == 1 && events.getFirst().data().equals(envelope.content())) {
+            events.set(0, events.getFirst().withSlices(List.of(record)));
+            return true;
+        }
+        List<Bytes> gaps = envelope.listGaps();
+        Bytes rest = AuditEvent.joinSlices(envelope.joinGaps(gaps, Bytes.fromUtf8("null")));
+        if (events.size() + remainders.size() > 1
+                && !extractEvents(rest).equals(NO_EVENT)) {
+            // Each event's copy of this envelope would show the other events.
+            remainders.add(new AuditEvent(List.of(rest), rest, List.of()));
+            readMentions(rest);
+            return true;
+        }
+        events.replaceAll(event -> budget.tryAddBytes(rest.length() + 2 * event.getLength() * gaps.size())
+                ? event.withSlices(envelope.joinGaps(gaps, event.data()))
+                : event);
         return true;
     }
 

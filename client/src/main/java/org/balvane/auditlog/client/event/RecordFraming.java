@@ -12,10 +12,25 @@ final class RecordFraming {
     private static final String STRUCTURED_DATA = "(?:-|(?:\\[(?:[^\\]\"]++|\"(?:[^\"\\\\]++|\\\\.)*+\")*+])++)";
     private static final String RFC_5424_HEADER = "<\\d{1,3}>\\d{1,2}(?: \\S++){5} (?:" + STRUCTURED_DATA + " )?";
 
-    /** Also as a syslog daemon writes it to a file. PostgreSQL's {@code STATEMENT:} is followed by two spaces, and is no tag. */
-    private static final String RFC_3164_HEADER =
-            "(?:<\\d{1,3}>)?(?:[A-Z][a-z]{2} [ \\d]?\\d \\d\\d:\\d\\d:\\d\\d|\\d{4}-\\d\\d-\\d\\dT\\S++)"
-                    + " (?:[^\\s:]++ |\\S++ (?=[^\\s:]++:))?[^\\s:]++:(?!  ) ?";
+    private static final String TIMESTAMP =
+            "(?:[A-Z][a-z]{2} [ \\d]?\\d \\d\\d:\\d\\d:\\d\\d|\\d{4}-\\d\\d-\\d\\dT\\S++) ";
+
+    /** In an application's own log, a level follows the time. */
+    private static final String HOST =
+            "(?!(?i:trace|debug|info|notice|log|warn|warning|error|severe|critical|fatal|audit) )\\w[\\w.:%-]*+(?<!:) ";
+
+    /** PostgreSQL's {@code STATEMENT:} is followed by two spaces, and is no tag. */
+    private static final String TAG = "[^\\s:<{]++:(?!  ) ?";
+
+    /** How rsyslog writes the program and process of an RFC 5424 message to a file. */
+    private static final String TAG_WITHOUT_COLON = "[\\w./-]++(?:\\[[^\\s\\]]++])? ";
+
+    /** Also as a syslog daemon writes it to a file, with a host and without a priority. */
+    private static final String RFC_3164_HEADER = "(?:<\\d{1,3}>)?" + TIMESTAMP + HOST + "(?:" + TAG + "|"
+            + TAG_WITHOUT_COLON + ")|<\\d{1,3}>" + TIMESTAMP + TAG;
+
+    private static final Pattern STRUCTURED_START =
+            Pattern.compile("(?:[ \\r\\n\\[]|\\xEF\\xBB\\xBF)*+(?:\\{\\s*+\"|<[?A-Za-z])");
 
     /** A relay may add its header to that of the sender. */
     private static final Pattern SYSLOG_HEADERS =
@@ -43,6 +58,11 @@ final class RecordFraming {
         }
         Matcher headers = SYSLOG_HEADERS.matcher(decodeText(record));
         return headers.lookingAt() ? headers.end() : 0;
+    }
+
+    static boolean hasStructuredStart(Bytes text) {
+        return findHeaderLength(text) > 0
+                || STRUCTURED_START.matcher(decodeText(text)).lookingAt();
     }
 
     /** Returns whether {@code body}, a record without its headers, holds {@code regions} and no other information. */

@@ -149,13 +149,14 @@ class EventExtractorTest {
         String declaration = "<!DOCTYPE a [<!ENTITY e SYSTEM \"" + file.toUri() + "\">]>";
         String query = declaration + "<Slot name=\"PatientId\"><Value>&e;</Value></Slot>";
 
-        for (String record : List.of(declaration + createMessage("&e;"), createQueryMessage(encodeBase64(query)))) {
-            Extraction extraction = extractEvents(record);
-            assertThat(extraction.isComplete()).isFalse();
-            assertThat(Stream.concat(extraction.events().stream(), extraction.mentions().stream()))
-                    .singleElement()
-                    .satisfies(event -> assertThat(event.patients()).isEmpty());
+        for (String record : List.of(createMessage("&e;"), createQueryMessage(encodeBase64(query)))) {
+            assertThat(extractEvents(record).isComplete()).isFalse();
+            assertThat(extractEvents(record).events().getFirst().patients()).isEmpty();
         }
+        Extraction declared = extractEvents(declaration + createMessage("&e;"));
+        assertThat(declared.isComplete()).isFalse();
+        assertThat(declared.events()).isEmpty();
+        assertThat(declared.mentions().getFirst().patients()).isEmpty();
     }
 
     @ParameterizedTest
@@ -183,6 +184,9 @@ class EventExtractorTest {
                 SYSLOG_HEADER + event,
                 "<85>Jan  8 10:00:00 pacs viewer[7]: " + event,
                 "2027-01-08T10:00:00+01:00 2001:db8::1 viewer: " + event,
+                "2027-01-08T10:00:00Z pacs viewer[7] \uFEFF" + event,
+                "Jan  8 10:00:00 pacs viewer " + createMessage("Patient/1"),
+                "<85>Jan  8 10:00:00 viewer: " + event,
                 "<13>1 - relay - - - - " + SYSLOG_HEADER + event,
                 "<?xml version=\"1.0\"?>#012<!-- a -->\n" + createMessage("Patient/1") + "\0",
                 event.replace("AuditEvent", "\\u0041uditEvent"))) {
@@ -303,6 +307,46 @@ class EventExtractorTest {
                 + "\",\"value\":[1,2,3]}}}";
 
         assertThat(extractEvents(record).events().getFirst().patients()).hasSize(1);
+    }
+
+    @Test
+    void aMutationInsideOneEventKeepsEveryOtherEventOfTheRecord() {
+        String message = createMessage("7^^^H");
+        String first = createEvent("Patient/1");
+        byte[] original = (first + message + createEvent("Patient/2")).getBytes(StandardCharsets.UTF_8);
+        int start = first.length() + "<AuditMessage>".length();
+        int length = message.length() - "<AuditMessage></AuditMessage>".length();
+        Random random = new Random(1);
+        for (int iteration = 0; iteration < 20_000; iteration++) {
+            byte[] mutated = original.clone();
+            for (int count = 0; count < 2; count++) {
+                // These two would open a comment or processing instruction that hides the end tag.
+                byte value = (byte) random.nextInt();
+                mutated[start + random.nextInt(length)] = value == '?' || value == '!' ? (byte) '<' : value;
+            }
+            Extraction extraction = EventExtractor.extractEvents(Bytes.wrap(mutated));
+
+            assertThat(extraction.events()).hasSize(3);
+            assertThat(extraction.events().getLast().patients()).containsExactly(new PatientId("Patient/2", null));
+            assertThat(extraction.mentions()).isEmpty();
+        }
+    }
+
+    @Test
+    void noEventOfASplitEnvelopeShowsAnother() {
+        String bundle = createBundle(
+                "{\"resource\":" + createEvent("Patient/1") + "}", "{\"resource\":" + createEvent("Patient/2") + "}");
+        for (String original : List.of(bundle, "received " + bundle)) {
+            String record = "{\"original\":" + new StringNode(original) + ",\"m\":" + new StringNode(bundle) + ",\"host\":\"ehr\"}";
+            Extraction extraction =
+                    EventExtractor.extractWrappedEvents(Bytes.fromUtf8(record), JsonPointer.compile("/m"), null);
+            String first = extraction.events().getFirst().data().toUtf8();
+
+            assertThat(first).doesNotContain("Patient/2");
+            assertThat(describePatients(first)).containsExactly("Patient/1");
+            assertThat(extraction.remainders()).hasSize(original.equals(bundle) ? 0 : 1);
+            assertThat(first + describeData(extraction.remainders())).contains("\"host\":\"ehr\"");
+        }
     }
 
     @Test

@@ -34,6 +34,7 @@ final class RecordSpooler {
     private final FollowedFile file;
     private final FileCursor cursor;
     private final RecordIndex index;
+    private final TextLogGuard textLogGuard = new TextLogGuard();
     private final RecordInheritance inheritance;
     /** The size at which the file had no further terminated record. */
     private long scannedSize;
@@ -250,7 +251,10 @@ final class RecordSpooler {
         }
         Bytes key = Bytes.fromUtf8(source.name());
         for (Bytes part : parts) {
-            batch.addRecord(key, part, source.createRouter());
+            boolean isGuarded = source.format() == LogFormat.LINES && !source.hasEvents();
+            for (Bytes stored : isGuarded ? textLogGuard.protectLine(content, part) : List.of(part)) {
+                batch.addRecord(key, stored, source.createRouter());
+            }
         }
         return parts.size();
     }

@@ -81,6 +81,6 @@ final class SourceDirectoryTest {
     private SourceDirectory createDirectory(boolean allowsNetworkFileSystem) {
         return new SourceDirectory(
                 root.resolve("gateway.toml"),
-                new FileSource("source", ".", "*.log", LogFormat.LINES, "", "", "", allowsNetworkFileSystem));
+                new FileSource("source", ".", "*.log", LogFormat.LINES, "", "", "", allowsNetworkFileSystem, false));
     }
 }

@@ -105,6 +105,7 @@ final class IndexedLookupIT {
 
         assertThat(result.matches()).hasSize(20 + 4);
         assertThat(assertEqualsScan(createQuery("Patient/plain-17")).matches()).containsExactly("in plaintext");
+ assertThat(assertEqualsScan(createQuery("urn:mrn|88")).matches()).containsExactly("sealed", "in plaintext");
         assertThat(result.verdict().isComplete()).isTrue();
         assertThat(result.countIndexed()).isGreaterThan(16_000);
     }
@@ -272,6 +273,8 @@ final class IndexedLookupIT {
                 AuditLogClient plaintext = AuditLogClient.open(
                         ClientConfig.read(cluster.getDirectory().getMember(2).getClientFile()),
                         ClientOptions.DEFAULT.withPlaintext(true))) {
+            appendEntries(client, 1, _ -> createEntry("urn:mrn|88", "sealed"));
+            appendEntries(plaintext, 1, _ -> createEntry("urn:mrn|88", "in plaintext"));
             appendEntries(sealing, 300, number -> createEntry("Patient/" + number, "of another member"));
             appendEntries(plaintext, 300, number -> createEntry("Patient/plain-" + number, "in plaintext"));
         }

@@ -41,6 +41,8 @@ class PatientKeysIT {
                   {name = 'app', directory = '%1$s', pattern = 'app.json', format = 'jsonlog', key_pointer = '/p'},
                   {name = 'container', directory = '%1$s', pattern = 'container.json', format = 'jsonlog', record_pointer = '/log'},
                   {name = 'bulk', directory = '%1$s', pattern = 'bulk.json', format = 'jsonlog'},
+                  {name = 'text', directory = '%1$s', pattern = 'text-*.log', format = 'lines'},
+                  {name = 'mixed', directory = '%1$s', pattern = 'mixed.log', format = 'lines', has_events = true},
                   {name = 'export', directory = '%1$s', pattern = 'export.json', format = 'jsonlog'}]
                 callers = [
                   {name = 'shipper', token_file = 'shipper.token', permissions = ['append']},
@@ -162,6 +164,20 @@ class PatientKeysIT {
 
         gateway.expectEntries(
                 "Patient/wrapped", List.of("{\"auditlog_record_pointer\":\"/log\",\"record\":" + line + "}"));
+    }
+
+    @Test
+    void aLineOfATextLogIsAnEventOnlyIfItsSourceSaysSo() throws Exception {
+        List<String> textLog = List.of("2027-01-08 10:00:00.000 UTC [7] ", createEvent("forged"));
+        String syslogLine = "2027-01-08T10:00:00Z pacs viewer[7] " + createEvent("logged");
+        Files.write(root.resolve("logs/text-1.log"), textLog);
+        gateway.expectEntries("text", List.of(textLog.getFirst(), "\t" + textLog.getLast()));
+        Files.write(root.resolve("logs/text-2.log"), List.of("2027-01-08T09:00:00Z pacs sshd[1]: started", syslogLine));
+        Files.write(root.resolve("logs/mixed.log"), List.of("started", createEvent("mixed")));
+
+        gateway.expectEntries("Patient/logged", List.of(syslogLine));
+        gateway.expectEntries("Patient/mixed", List.of(createEvent("mixed")));
+        assertThat(gateway.readOwnEntries("Patient/forged")).isEmpty();
     }
 
     @Test
