@@ -74,7 +74,9 @@ public record GatewaySettings(
                             "",
                             "fhir_base",
                             "",
-                            "has_events", false, "allow_network_file_system",
+                            "has_events",
+                            false,
+                            "allow_network_file_system",
                             false)));
 
     public record Http(String host, int port, boolean useTls, int maxConnections, int timeoutSeconds) {
@@ -177,7 +179,7 @@ public record GatewaySettings(
             String recordPointer,
             String fhirBase,
             boolean allowNetworkFileSystem,
- boolean hasEvents) {
+            boolean hasEvents) {
         public FileSource {
             checkFhirBase("files", fhirBase);
             checkPointer("key_pointer", keyPointer, format);

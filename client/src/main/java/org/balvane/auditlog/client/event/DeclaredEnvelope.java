@@ -1,9 +1,9 @@
 package org.balvane.auditlog.client.event;
 
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.input.JsonRecords;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
@@ -51,7 +51,8 @@ record DeclaredEnvelope(Bytes record, Bytes prefix, Bytes storedValue, Bytes con
             int end = start + value.length();
             return new DeclaredEnvelope(
                     record,
-                    stored.slice(0, start), value,
+                    stored.slice(0, start),
+                    value,
                     isString ? JsonRecords.encodeKey(JsonRecords.parse(value).asString()) : value,
                     isString,
                     stored.slice(end, stored.length() - end));

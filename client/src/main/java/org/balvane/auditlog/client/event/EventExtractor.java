@@ -165,8 +165,7 @@ public final class EventExtractor {
         }
         List<Bytes> gaps = envelope.listGaps();
         Bytes rest = AuditEvent.joinSlices(envelope.joinGaps(gaps, Bytes.fromUtf8("null")));
-        if (events.size() + remainders.size() > 1
-                && !extractEvents(rest).equals(NO_EVENT)) {
+        if (events.size() + remainders.size() > 1 && !extractEvents(rest).equals(NO_EVENT)) {
             // Each event's copy of this envelope would show the other events.
             remainders.add(new AuditEvent(List.of(rest), rest, List.of()));
             readMentions(rest);

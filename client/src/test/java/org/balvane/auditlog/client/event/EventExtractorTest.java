@@ -10,7 +10,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -337,7 +336,8 @@ class EventExtractorTest {
         String bundle = createBundle(
                 "{\"resource\":" + createEvent("Patient/1") + "}", "{\"resource\":" + createEvent("Patient/2") + "}");
         for (String original : List.of(bundle, "received " + bundle)) {
-            String record = "{\"original\":" + new StringNode(original) + ",\"m\":" + new StringNode(bundle) + ",\"host\":\"ehr\"}";
+            String record = "{\"original\":" + new StringNode(original) + ",\"m\":" + new StringNode(bundle)
+                    + ",\"host\":\"ehr\"}";
             Extraction extraction =
                     EventExtractor.extractWrappedEvents(Bytes.fromUtf8(record), JsonPointer.compile("/m"), null);
             String first = extraction.events().getFirst().data().toUtf8();

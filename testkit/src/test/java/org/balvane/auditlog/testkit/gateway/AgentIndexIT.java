@@ -50,7 +50,9 @@ final class AgentIndexIT {
             expectEvents(gateway, "agent=Practitioner/late&date=2026-03-20", 1, "provably complete");
             expectEvents(gateway, "agent=Practitioner/late&date=2026-03-10", 0, "provably complete");
             String wrapped = FhirSearchIT.createEvent("w", 1, "Practitioner/wrapped", List.of("Patient/wrapped"));
-            assertThat(gateway.post("/v1/entries", "{\"message\":" + wrapped + "}").statusCode()).isEqualTo(201);
+            assertThat(gateway.post("/v1/entries", "{\"message\":" + wrapped + "}")
+                            .statusCode())
+                    .isEqualTo(201);
             expectEvents(gateway, "agent=Practitioner/wrapped", 0, "incomplete: records that are no well-formed");
             assertThat(fetchResources(gateway, "patient=wrapped"))
                     .singleElement()

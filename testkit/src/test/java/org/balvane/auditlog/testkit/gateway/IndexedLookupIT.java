@@ -105,7 +105,7 @@ final class IndexedLookupIT {
 
         assertThat(result.matches()).hasSize(20 + 4);
         assertThat(assertEqualsScan(createQuery("Patient/plain-17")).matches()).containsExactly("in plaintext");
- assertThat(assertEqualsScan(createQuery("urn:mrn|88")).matches()).containsExactly("sealed", "in plaintext");
+        assertThat(assertEqualsScan(createQuery("urn:mrn|88")).matches()).containsExactly("sealed", "in plaintext");
         assertThat(result.verdict().isComplete()).isTrue();
         assertThat(result.countIndexed()).isGreaterThan(16_000);
     }
