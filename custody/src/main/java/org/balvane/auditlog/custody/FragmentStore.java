@@ -94,7 +94,7 @@ public final class FragmentStore implements Closeable {
         Bytes content = Bytes.fromUtf8(key);
         runOnNewArchive(MAINTENANCE_TIMEOUT, store -> {
             store.writeFile(key, content.toByteArray());
-            try (Closeable _ = () -> deleteProbe(store, key, requiresDeletion)) {
+            try (Closeable _ = () -> deleteKey(store, key, requiresDeletion)) {
                 if (store.describeFile(key).size() != content.length()
                         || !store.readRange(key, 0, content.length()).equals(content)) {
                     throw new IOException(key + " differs from what was written");
@@ -104,7 +104,7 @@ public final class FragmentStore implements Closeable {
         });
     }
 
-    private static void deleteProbe(Archive store, String key, boolean isRequired) throws IOException {
+    private static void deleteKey(Archive store, String key, boolean isRequired) throws IOException {
         try {
             store.deleteFile(key);
         } catch (IOException | RuntimeException e) {
@@ -154,6 +154,20 @@ public final class FragmentStore implements Closeable {
     /** Deletes what a kill during an upload has left in the bucket of {@code number}. */
     void deleteAbandonedFiles(long number) throws IOException {
         runOnNewArchive(MAINTENANCE_TIMEOUT, store -> store.deleteAbandonedFiles(getBucketPrefix(number), false));
+    }
+
+    /** Moves a file below {@code targetPrefix}. The original stays if the store refuses deletions. */
+    void moveFile(long number, String targetPrefix) throws IOException {
+        String key = getKey(number);
+        String targetKey = targetPrefix + key;
+        runOnNewArchive(addTransferTime(MAINTENANCE_TIMEOUT, 4 * locateFile(number).readSize()), store -> store.useFile(key, original -> {
+            store.replaceFile(targetKey, original);
+            if (store.useFile(targetKey, copy -> Files.mismatch(original, copy)) >= 0) {
+                throw new IOException(targetKey + " differs from what was written");
+            }
+            deleteKey(store, key, false);
+            return key;
+        }));
     }
 
     void deleteFile(long number) throws IOException {

@@ -49,6 +49,9 @@ public final class RangeStore {
     private volatile @Nullable RangeFile pending;
     private volatile CertifiedRanges.Prefix expired = CertifiedRanges.Prefix.EMPTY;
     private volatile List<LogSpan> lostSpans = List.of();
+    /** The files of a lost branch before this epoch have been moved, or copied if the store refuses deletions. */
+    private int movedEpoch;
+
     private final AssignedFragments fragments;
 
     /** Rises before and after a held file is replaced. A read that spans that may mix both files, and so proves no damage. */
@@ -202,10 +205,22 @@ public final class RangeStore {
             return false;
         }
         Custody last = catalog.read(endNumber - 1);
+        boolean isOfLostBranch = false;
         try {
-            openFile(last);
+            RangeFile file = RangeFile.open(locateFile(last));
+            isOfLostBranch = last.epoch() > movedEpoch
+                    && file.getCustody().range().number() == last.range().number()
+                    && file.getCustody().epoch() < last.epoch();
+            if (!isOfLostBranch) {
+                checkStatement(file, last);
+            }
         } catch (IOException | FormatException e) {
             reportDamage(last, e);
+        }
+        if (isOfLostBranch) {
+            new LostBranchRanges(this).moveFiles(firstNumber, last.epoch());
+            movedEpoch = last.epoch();
+            return true;
         }
         markHeld(last.range());
         return true;

@@ -15,7 +15,7 @@ public final class LostBranch {
 
     private LostBranch() {}
 
-    /** The catalog of coded ranges moves too. The range files stay, and those that the restored catalog contradicts are repaired. */
+    /** The catalog of coded ranges moves too. The range files move once the restored catalog contradicts them. */
     public static void finishMove(Path dataDirectory, ConfigurationChain chain, int shard) throws IOException {
         Path target = new LostBranchFiles(dataDirectory)
                 .finishMove(chain, shard, List.of(CatalogRebuilder.getCatalogFile(dataDirectory)));

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** Visits a tree of segments while other processes rename and delete its files. */
 public abstract class ChangingTreeVisitor extends SimpleFileVisitor<Path> {
     private @Nullable Path root;
-    /** Returns whether a directory has a name like .snapshot, ~snapshot, #recycle or @Recycle, under which file servers show deleted files. */
+    /**
+     * Returns whether a directory holds files that are no part of the log: those of a lost branch, or the deleted ones that file servers show
+     * under names like .snapshot, ~snapshot and #recycle.
+     */
     static boolean isReservedDirectory(Path directory) {
-        return ".~#@$".indexOf(String.valueOf(directory.getFileName()).charAt(0)) >= 0;
+        String name = String.valueOf(directory.getFileName());
+        return ".~#@$".indexOf(name.charAt(0)) >= 0 || name.equals(LostBranchFiles.DIRECTORY_NAME);
     }
 
     /** Follows symbolic links, and skips the reserved directories below {@code root}. A missing {@code root} is empty. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * remains is a lost disk with the earlier segments. The move is repeated after a crash.
  */
 public final class LostBranchFiles {
-    static final String DIRECTORY_NAME = "lost-branches";
+    public static final String DIRECTORY_NAME = "lost-branches";
 
     private final Disk disk = new Disk();
     private final DataLayout layout;
