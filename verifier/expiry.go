@@ -58,12 +58,27 @@ func isAllowedInAnyBlock(segments []segmentResult, isAllowed func(*configuration
 	return false
 }
 
+// keepsBlock returns whether the policy of c, which may be nil, keeps the block of header at timeMillis.
+func (c *configuration) keepsBlock(header blockHeader, timeMillis int) bool {
+	if c == nil {
+		return false
+	}
+	cutoffMillis, hasPolicy := c.findCutoff(timeMillis)
+	return hasPolicy && header.timeMillis >= cutoffMillis
+}
+
+// hasRetentionEnded returns whether, at any verified block, a retention had ended for last and no pending successor kept it.
 func hasRetentionEnded(last blockHeader, segments []segmentResult) bool {
-	return isAllowedInAnyBlock(segments, func(c *configuration, timeMillis int) bool {
-		_, hasRetention := c.findSetting(retentionSetting)
-		cutoffMillis, _ := c.findCutoff(timeMillis)
-		return hasRetention && last.timeMillis < cutoffMillis
-	})
+	for _, result := range segments {
+		for index, header := range result.headers {
+			active := result.chain.getConfiguration(header.epoch)
+			_, hasRetention := active.findSetting(retentionSetting)
+			if hasRetention && !active.keepsBlock(last, header.timeMillis) && !result.pending[index].keepsBlock(last, header.timeMillis) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // verifyPolicy verifies that the policies of the signer's epoch and of the log's last epoch allow the deletion, or that a retention has ended.
@@ -72,12 +87,14 @@ func (e expiry) verifyPolicy(segments []segmentResult, newest *configuration) {
 	if hasRetentionEnded(e.header, segments) {
 		return
 	}
-	var active *configuration
+	var active, pending *configuration
+	var lastHeight uint64
 	var endMillis int
 	for _, result := range segments {
-		for _, header := range result.headers {
-			if active == nil || header.epoch > active.epoch || header.epoch == active.epoch && header.timeMillis > endMillis {
-				active, endMillis = result.chain.getConfiguration(header.epoch), header.timeMillis
+		for index, header := range result.headers {
+			if header.height > lastHeight {
+				active, pending = result.chain.getConfiguration(header.epoch), result.pending[index]
+				lastHeight, endMillis = header.height, header.timeMillis
 			}
 		}
 	}
@@ -93,9 +110,9 @@ func (e expiry) verifyPolicy(segments []segmentResult, newest *configuration) {
 		cutoffMillis, _ := c.findCutoff(timeMillis)
 		return c.epoch == signed.epoch && e.header.timeMillis < cutoffMillis
 	}), "the retention policy of epoch %d does not allow the expiry up to height %d", signed.epoch, e.header.height)
-	cutoffMillis, hasPolicy := active.findCutoff(endMillis)
+	isKept := active.keepsBlock(e.header, endMillis) || pending.keepsBlock(e.header, endMillis)
 	acceptedMillis, isAccepted := newest.findSetting(acceptedExpirySetting)
-	require(!hasPolicy || e.header.timeMillis < cutoffMillis || isAccepted && e.header.timeMillis <= acceptedMillis,
+	require(!isKept || isAccepted && e.header.timeMillis <= acceptedMillis,
 		"no quorum has confirmed that the expiry up to height %d preceded the retention policy of epoch %d", e.header.height, active.epoch)
 }
 

@@ -72,3 +72,10 @@ func (s *shardState) activatePendingChange(next *configuration) {
 	r.setVoters(next)
 	s.pending = nil
 }
+
+func (s *shardState) findPendingSuccessor() *configuration {
+	if s.pending == nil {
+		return nil
+	}
+	return s.pending.successor.configuration
+}

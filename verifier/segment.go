@@ -34,8 +34,9 @@ type segment struct {
 type segmentResult struct {
 	origin        origin
 	startHeight   uint64
-	headers       []blockHeader // The snapshot's header, if any, then each verified block's.
-	damagedLeaf   uint64        // The offset of the damage in the first block that is not verified.
+	headers       []blockHeader    // The snapshot's header, if any, then each verified block's.
+	damagedLeaf   uint64           // The offset of the damage in the first block that is not verified.
+	pending       []*configuration // For each of headers, the successor that was pending before it, or nil.
 	chain         configurationChain
 	expiredHeight uint64 // The end of the expired coded ranges after the last verified block.
 	err           error
@@ -121,11 +122,12 @@ func verifySegment(genesis configurationChain, data []byte) (result segmentResul
 	require(s.state != nil, "%w", readErr)
 	result.origin, result.startHeight = s.state.origin, s.state.header.height
 	if result.startHeight > 0 {
-		result.headers = append(result.headers, s.state.header)
+		result.headers, result.pending = append(result.headers, s.state.header), append(result.pending, s.state.findPendingSuccessor())
 	}
 	result.err = catchFailure(func() {
 		committed := s.findCommittedBlocks()
 		for index := len(committed) - 1; index >= 0; index-- {
+			result.pending = append(result.pending, s.state.findPendingSuccessor())
 			err := catchFailure(func() { s.verifyBlock(committed[index], &result) })
 			require(err == nil, "height %d: %w", committed[index].header.height, err)
 			result.headers = append(result.headers, s.state.header)

@@ -20,6 +20,9 @@ final class RetentionCheck {
     private final NavigableMap<Integer, Long> firstTimes = new TreeMap<>();
 
     private final NavigableMap<Integer, Long> lastTimes = new TreeMap<>();
+    /** By the epoch in which it was pending. */
+    private final Map<Integer, ShardHistory.Announcement> announcements = new TreeMap<>();
+
     private ConfigurationChain chain;
 
     RetentionCheck(ConfigurationChain chain) {
@@ -44,14 +47,29 @@ final class RetentionCheck {
         addTime(epoch, timeMillis);
     }
 
+    void addAnnouncement(ShardHistory.Announcement announcement) {
+        announcements.merge(announcement.successor().epoch() - 1, announcement, ShardHistory.Announcement::selectEarlier);
+    }
+
     /** Returns whether a retention has ended for the blocks up to one with the log time {@code timeMillis}. */
     boolean hasExpired(long timeMillis) {
         return lastTimes.entrySet().stream().anyMatch(epochEnd -> {
             RetentionPolicy policy = findPolicy(epochEnd.getKey());
             return policy != null
                     && policy.retentionMillis() != null
-                    && timeMillis < policy.computeCutoffMillis(epochEnd.getValue());
+                    && timeMillis < policy.computeCutoffMillis(findLastAllowedTime(epochEnd.getKey(), epochEnd.getValue(), timeMillis));
         });
+    }
+
+    /** Returns {@code endMillis}, or the earlier time from which a successor that was pending in {@code epoch} kept the block of {@code timeMillis}. */
+    private long findLastAllowedTime(int epoch, long endMillis, long timeMillis) {
+        ShardHistory.Announcement pending = announcements.get(epoch);
+        return pending != null && isKeptBy(pending, endMillis, timeMillis) ? pending.timeMillis() : endMillis;
+    }
+
+    private static boolean isKeptBy(ShardHistory.Announcement pending, long endMillis, long timeMillis) {
+        RetentionPolicy policy = RetentionPolicy.find(pending.successor());
+        return policy != null && timeMillis >= policy.computeCutoffMillis(endMillis);
     }
 
     /** Returns why no policy allowed the member's {@code expiry}, or null. One that was signed without a policy needs none. */
@@ -76,11 +94,14 @@ final class RetentionCheck {
         long timeMillis = expiry.header().summary().timeMillis();
         Long acceptedMillis = chain.getNewest().extension().settings().get(Expiry.ACCEPTED_SETTING);
         int epoch = lastTimes.lastKey();
-        if (findViolatedCutoff(expiry, epoch, lastTimes.lastEntry().getValue()) == null
+        long endMillis = lastTimes.lastEntry().getValue();
+        ShardHistory.Announcement pending = announcements.get(epoch);
+        boolean isKeptByPending = pending != null && isKeptBy(pending, endMillis, timeMillis) && !hasExpired(timeMillis);
+        if ((findViolatedCutoff(expiry, epoch, endMillis) == null && !isKeptByPending)
                 || (acceptedMillis != null && timeMillis <= acceptedMillis)) {
             return null;
         }
-        return expiry + ". The retention policy of epoch " + epoch
+        return expiry + ". The retention policy of epoch " + (isKeptByPending ? epoch + 1 : epoch)
                 + " keeps them, and only that member's word places the expiry in the earlier epoch "
                 + expiry.signerEpoch() + "; add a copy that has them, or have a quorum confirm it with"
                 + " 'configuration propose --accept-expiry " + Instant.ofEpochMilli(timeMillis) + "'";

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Configuration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,9 +24,18 @@ final class ShardHistory {
     private final SortedMap<Long, ShardReport.Term> terms = new TreeMap<>();
     private final SortedMap<Long, ShardReport.EligibilityChange> eligibilityChanges = new TreeMap<>();
     private final SortedMap<Long, ShardReport.Activation> activations = new TreeMap<>();
+    /** By its own epoch, each pending configuration with the earliest log time at which it is known to be so. */
+    private final SortedMap<Integer, Announcement> announcements = new TreeMap<>();
+
     private final Set<Evidence> evidence = new LinkedHashSet<>();
     private final SortedMap<ProducerId, Long> entryCounts = new TreeMap<>();
     private final GapEntries gapEntries = new GapEntries();
+
+    record Announcement(Configuration successor, long timeMillis) {
+        static Announcement selectEarlier(Announcement first, Announcement second) {
+            return second.timeMillis < first.timeMillis ? second : first;
+        }
+    }
 
     /** Records {@code block}, which led from {@code parent} to {@code state}. */
     void addBlock(BlockHeader parent, Block block, LedgerState state) {
@@ -63,6 +74,10 @@ final class ShardHistory {
                     new ShardReport.EligibilityChange(
                             height, summary.timeMillis(), listMembers(excluded), listMembers(summary.banned())));
         }
+        SignedConfiguration pending = state.getPendingConfiguration();
+        if (pending != null) {
+            announcements.putIfAbsent(pending.configuration().epoch(), new Announcement(pending.configuration(), summary.timeMillis()));
+        }
         if (state.isEpochClosed()) {
             activations.put(
                     height,
@@ -85,6 +100,7 @@ final class ShardHistory {
         terms.putAll(other.terms);
         eligibilityChanges.putAll(other.eligibilityChanges);
         activations.putAll(other.activations);
+ other.announcements.forEach((epoch, announcement) -> announcements.merge(epoch, announcement, Announcement::selectEarlier));
         evidence.addAll(other.evidence);
         other.entryCounts.forEach((producer, count) -> entryCounts.merge(producer, count, Math::max));
     }
@@ -99,6 +115,10 @@ final class ShardHistory {
 
     List<ShardReport.Activation> getActivations() {
         return List.copyOf(activations.values());
+    }
+
+    List<Announcement> getAnnouncements() {
+        return List.copyOf(announcements.values());
     }
 
     GapEntries getGapEntries() {
