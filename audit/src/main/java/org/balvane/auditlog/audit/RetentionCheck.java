@@ -48,7 +48,8 @@ final class RetentionCheck {
     }
 
     void addAnnouncement(ShardHistory.Announcement announcement) {
-        announcements.merge(announcement.successor().epoch() - 1, announcement, ShardHistory.Announcement::selectEarlier);
+        announcements.merge(
+                announcement.successor().epoch() - 1, announcement, ShardHistory.Announcement::selectEarlier);
     }
 
     /** Returns whether a retention has ended for the blocks up to one with the log time {@code timeMillis}. */
@@ -57,7 +58,9 @@ final class RetentionCheck {
             RetentionPolicy policy = findPolicy(epochEnd.getKey());
             return policy != null
                     && policy.retentionMillis() != null
-                    && timeMillis < policy.computeCutoffMillis(findLastAllowedTime(epochEnd.getKey(), epochEnd.getValue(), timeMillis));
+                    && timeMillis
+                            < policy.computeCutoffMillis(
+                                    findLastAllowedTime(epochEnd.getKey(), epochEnd.getValue(), timeMillis));
         });
     }
 
@@ -96,7 +99,8 @@ final class RetentionCheck {
         int epoch = lastTimes.lastKey();
         long endMillis = lastTimes.lastEntry().getValue();
         ShardHistory.Announcement pending = announcements.get(epoch);
-        boolean isKeptByPending = pending != null && isKeptBy(pending, endMillis, timeMillis) && !hasExpired(timeMillis);
+        boolean isKeptByPending =
+                pending != null && isKeptBy(pending, endMillis, timeMillis) && !hasExpired(timeMillis);
         if ((findViolatedCutoff(expiry, epoch, endMillis) == null && !isKeptByPending)
                 || (acceptedMillis != null && timeMillis <= acceptedMillis)) {
             return null;

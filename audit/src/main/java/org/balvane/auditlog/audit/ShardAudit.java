@@ -171,7 +171,7 @@ final class ShardAudit implements Closeable {
         expiredRangeHeight =
                 Math.max(expiredRangeHeight, segment.end().getRanges().expired().lastHeight());
         retention.addHeader(segment.start());
- segment.history().getAnnouncements().forEach(retention::addAnnouncement);
+        segment.history().getAnnouncements().forEach(retention::addAnnouncement);
         retention.addHeader(segment.end().getHeader());
         segment.history()
                 .getActivations()

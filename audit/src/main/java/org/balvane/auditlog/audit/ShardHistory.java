@@ -1,7 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.Configuration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,12 +9,14 @@ import java.util.TreeMap;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /** The terms, eligibility changes, activations, evidence and producers of verified blocks. Merging is order-independent. */
@@ -76,7 +76,8 @@ final class ShardHistory {
         }
         SignedConfiguration pending = state.getPendingConfiguration();
         if (pending != null) {
-            announcements.putIfAbsent(pending.configuration().epoch(), new Announcement(pending.configuration(), summary.timeMillis()));
+            announcements.putIfAbsent(
+                    pending.configuration().epoch(), new Announcement(pending.configuration(), summary.timeMillis()));
         }
         if (state.isEpochClosed()) {
             activations.put(
@@ -100,7 +101,8 @@ final class ShardHistory {
         terms.putAll(other.terms);
         eligibilityChanges.putAll(other.eligibilityChanges);
         activations.putAll(other.activations);
- other.announcements.forEach((epoch, announcement) -> announcements.merge(epoch, announcement, Announcement::selectEarlier));
+        other.announcements.forEach(
+                (epoch, announcement) -> announcements.merge(epoch, announcement, Announcement::selectEarlier));
         evidence.addAll(other.evidence);
         other.entryCounts.forEach((producer, count) -> entryCounts.merge(producer, count, Math::max));
     }

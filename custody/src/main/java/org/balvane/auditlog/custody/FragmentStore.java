@@ -160,14 +160,16 @@ public final class FragmentStore implements Closeable {
     void moveFile(long number, String targetPrefix) throws IOException {
         String key = getKey(number);
         String targetKey = targetPrefix + key;
-        runOnNewArchive(addTransferTime(MAINTENANCE_TIMEOUT, 4 * locateFile(number).readSize()), store -> store.useFile(key, original -> {
-            store.replaceFile(targetKey, original);
-            if (store.useFile(targetKey, copy -> Files.mismatch(original, copy)) >= 0) {
-                throw new IOException(targetKey + " differs from what was written");
-            }
-            deleteKey(store, key, false);
-            return key;
-        }));
+        runOnNewArchive(
+                addTransferTime(MAINTENANCE_TIMEOUT, 4 * locateFile(number).readSize()),
+                store -> store.useFile(key, original -> {
+                    store.replaceFile(targetKey, original);
+                    if (store.useFile(targetKey, copy -> Files.mismatch(original, copy)) >= 0) {
+                        throw new IOException(targetKey + " differs from what was written");
+                    }
+                    deleteKey(store, key, false);
+                    return key;
+                }));
     }
 
     void deleteFile(long number) throws IOException {

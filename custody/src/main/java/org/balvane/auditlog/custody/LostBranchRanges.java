@@ -62,10 +62,14 @@ record LostBranchRanges(RangeStore store) {
     }
 
     private static String getPrefix(RangeFile file) {
-        return LostBranchFiles.DIRECTORY_NAME + "/ranges-of-epoch-" + file.getCustody().epoch() + "/";
+        return LostBranchFiles.DIRECTORY_NAME + "/ranges-of-epoch-"
+                + file.getCustody().epoch() + "/";
     }
 
     private static void logMove(RangeFile file, String target) {
-        LOG.warn("Moved the fragment of {}, which a disaster recovery has not kept, to {}", file.getCustody().range(), target);
+        LOG.warn(
+                "Moved the fragment of {}, which a disaster recovery has not kept, to {}",
+                file.getCustody().range(),
+                target);
     }
 }

@@ -1,13 +1,5 @@
 package org.balvane.auditlog.testkit.archive;
 
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.PendingConfiguration;
-import org.balvane.auditlog.format.MemberSignatures;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.ConfigurationExtension;
-import org.balvane.auditlog.format.Configuration;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -16,8 +8,16 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.PolicyOptions;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ConfigurationExtension;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.PendingConfiguration;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.history.HistoryPolicy;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -179,10 +179,21 @@ final class RetentionPolicyIT extends OfflineTestBase {
     void aRetentionExcusesNothingThatAPendingHoldKeeps() throws Exception {
         chain.appendRecords(List.of(chain.signSettings(Map.of("retention_millis", 2000L))));
         Configuration next = chain.signMemberChange(1, MemberSet.EMPTY).configuration();
-        Configuration held = new Configuration(next.epoch(), next.previousHash(), next.shardCount(), next.members(), next.auditors(), next.revokedClients(),
+        Configuration held = new Configuration(
+                next.epoch(),
+                next.previousHash(),
+                next.shardCount(),
+                next.members(),
+                next.auditors(),
+                next.revokedClients(),
                 ConfigurationExtension.ofSettings(Map.of("retention_millis", 2000L, "hold_case", 0L)));
-        chain.appendRecords(List.of(new PendingConfiguration(new SignedConfiguration(held, MemberSignatures.of(
-                IntStream.range(0, 4).boxed().collect(Collectors.toMap(member -> member, member -> cluster.adminKeys.get(member).sign(held.getSignedMessage()))))))));
+        chain.appendRecords(List.of(new PendingConfiguration(new SignedConfiguration(
+                held,
+                MemberSignatures.of(IntStream.range(0, 4)
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                member -> member,
+                                member -> cluster.adminKeys.get(member).sign(held.getSignedMessage()))))))));
 
         deleteSegments(archiveSixWindows().get(2));
 
