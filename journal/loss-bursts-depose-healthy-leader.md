@@ -55,4 +55,5 @@ of 25 members is 630 to 783 ms, against 531 to 662. Before the last two rules, 3
 and 34 of 40 sampled saturated cases, against 35; neither was repeated.
 
 **On real nodes,** four of them on four cores, one run each, also before the last rules: twelve bursts ended no term and the slowest append took 0.88 s, and the shard
-recovered within 1 s of each of four bursts. 45 real nodes have not run.
+recovered within 1 s of each of four bursts. With the final rules, while a simulator test shared those cores, twelve bursts caused no deposal, but one handover,
+a wait of 2.25 s and 1,102 failed appends. That was not traced. 45 real nodes have not run.
