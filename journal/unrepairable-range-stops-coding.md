@@ -1,12 +1,11 @@
-# One range that nobody could rebuild stopped all coding
+# One range that nobody can rebuild stops all coding
 
-The journal recorded it as a limit.
+The journal recorded it as a limit. It is still open.
 
-- **Symptom:** After a loss beyond the margin, no node signed for a new range, so full copies filled the disks.
-- **Cause:** A node signed only while it lacked no earlier fragment, and a node with a new disk rebuilt the ranges strictly in order.
-- **Fix:** If the peers supply too few fragments, the node keeps the range as a suspect, goes on, and signs. That is safe, since a pending
-  change of the voters discards the signers and counts only claims, which still need every fragment. A node with a new disk skips a range
-  only while enough peers are connected to certify one.
-- **Test:** `ChangingHoldersTest.aRangeThatNobodyCanRebuildStopsAChangeOfTheVotersButNotTheCoding`.
-- **Cost:** `fragment_holders` can then name a member that lacks that range, which `missing_spans` lists.
-- **Limit:** Coding still waits for the sweep after a cluster has shrunk, and for its number of signers, which is the margin.
+- **Symptom:** After a loss beyond the margin, no node signs for a new range until a disaster recovery records the loss, so full copies fill
+  the disks.
+- **Cause:** A node signs only while it lacks no earlier fragment.
+- **Attempt:** A node whose peers supplied too few fragments went on and signed, and only its claims needed every fragment. That was undone:
+  a denial looks like a loss, so `CodedHistoryTest.aNodeThatLacksAFragmentSignsNothing` failed, and `fragment_holders` would name members
+  that lack a range. A fix needs a signature that does not imply the earlier ranges.
+- **Test:** `ChangingHoldersTest.aRangeThatNobodyCanRebuildStopsAChangeOfTheVotersButNotTheCoding`, which is expected to fail.

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes one node through the steps of each range: code, sign, catalog, hold, move, delete the full copy, expire. Every step is derived from the disk and the
- * checkpointed state, so a restart continues anywhere. It signs only while it lacks no earlier fragment that its peers can rebuild. Not thread-safe.
+ * checkpointed state, so a restart continues anywhere. It signs only while it lacks no earlier fragment. Not thread-safe.
  */
 final class Custodian {
     private static final Logger LOG = LoggerFactory.getLogger(Custodian.class);
@@ -148,17 +148,7 @@ final class Custodian {
         } else if (store.getHeldCount() < known.getCount()) {
             holdRange(store.getCatalog().read(store.getHeldCount()), state);
         } else if (!store.getSuspects().isEmpty()) {
-            try {
-                repairNextSuspect(state);
-            } catch (HistoryUnavailableException e) {
-                // A range that nobody can rebuild must not fill the disks. Only a claim counts for a change of the
-                // voters.
-                if (e.getReason() == HistoryUnavailableException.Reason.GAP && known.equals(logged)) {
-                    deleteFullCopies(known);
-                    voteForNextRange(state);
-                }
-                throw e;
-            }
+            repairNextSuspect(state);
         } else if (sweepNextFile(state)) {
             return true;
         } else if (known.equals(logged)) {
@@ -258,10 +248,10 @@ final class Custodian {
             try {
                 restoreFile(custody, state);
             } catch (HistoryUnavailableException e) {
-                // A range that is lost, or that the reports of a disaster recovery have hidden, must not hold up the
-                // later ones.
+                // The reports of a disaster recovery may have hidden a loss, which must not hold up the repair of later
+                // ranges.
                 if (e.getReason() != HistoryUnavailableException.Reason.GAP
-                        || !(precedesRecovery(custody, state) || hasEnoughPeersToCertify(state))
+                        || !precedesRecovery(custody, state)
                         || !store.addSuspect(custody.range())) {
                     throw e;
                 }
@@ -271,11 +261,7 @@ final class Custodian {
         store.markHeld(custody.range());
     }
 
-    private boolean hasEnoughPeersToCertify(LedgerState state) throws InterruptedException {
-        return host.getConnectedPeers().size() + 1
-                >= CodeParameters.getRequiredHolderCount(
-                        state.getConfigurations().getNewest());
-    }
+    
 
     private boolean precedesRecovery(Custody custody, LedgerState state) {
         return custody.epoch()
