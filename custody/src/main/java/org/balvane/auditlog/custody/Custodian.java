@@ -261,8 +261,6 @@ final class Custodian {
         store.markHeld(custody.range());
     }
 
-    
-
     private boolean precedesRecovery(Custody custody, LedgerState state) {
         return custody.epoch()
                 < host.getConfigurations()

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.custody;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PendingConfiguration;
 import org.balvane.auditlog.format.SignedConfiguration;
