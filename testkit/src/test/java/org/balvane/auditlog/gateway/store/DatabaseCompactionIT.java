@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import org.rocksdb.RocksDB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -22,6 +23,8 @@ final class DatabaseCompactionIT {
     void startsNoCompactionThatWouldFillTheDisk(@TempDir Path root) throws Exception {
         ExternalPrograms.requireCondition(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
         ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
+        // The first database of a process maps the native library from its directory, which could then not be unmounted.
+        RocksDB.loadLibrary();
         DiskImage disk = new DiskImage(Files.createDirectories(root.resolve("disk")));
         disk.create(640);
         Path directory = disk.mountPoint().resolve("database");
