@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -91,6 +92,23 @@ class CopyMarkerTest {
 
         copy.confirmMove();
         assertThatCode(copy::checkOriginal).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure(message = "Expecting code to raise a throwable")
+    void secondInstallationOnTheFirstDayIsRefused() throws Exception {
+        LogStore.initialize(root.resolve("new"), TestChain.ORIGIN, TestStore.MEMBER);
+        new CopyMarker(root.resolve("new")).markCreation();
+        waitForClockTick();
+        runShell("cp -a new machine");
+        try (TestStore test = TestStore.open(root.resolve("machine"), chain)) {
+            test.writeVoteState(Bytes.fromUtf8("votes"));
+        }
+
+        runShell("rm -r machine && cp -a new machine");
+
+        assertThatThrownBy(new CopyMarker(root.resolve("machine"))::checkOriginal)
+                .hasMessageContaining("is a copy");
     }
 
     @Test
