@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.rocksdb.RocksDB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.gateway.store.Database.Table;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
 
 final class DatabaseCompactionIT {
     private static final Bytes VALUE = Bytes.wrap(new byte[256 << 10]);
@@ -23,7 +23,8 @@ final class DatabaseCompactionIT {
     void startsNoCompactionThatWouldFillTheDisk(@TempDir Path root) throws Exception {
         ExternalPrograms.requireCondition(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
         ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
-        // The first database of a process maps the native library from its directory, which could then not be unmounted.
+        // The first database of a process maps the native library from its directory, which could then not be
+        // unmounted.
         RocksDB.loadLibrary();
         DiskImage disk = new DiskImage(Files.createDirectories(root.resolve("disk")));
         disk.create(640);
