@@ -175,7 +175,7 @@ final class ClientCommandsIT {
     @Test
     void anIdTellsAppendsWithEqualInputAndOneReceiptsFileApart() throws Exception {
         Path input = writeInput("a\n");
-        for (String id : List.of("monday", "monday", "tuesday", "tuesday")) {
+        for (String id : List.of("monday", "monday", "tuesday", "monday", "tuesday")) {
             append(input, "--resume", "--id", id).expectExitCode(0);
         }
         assertThat(resumeAppend(input).expectExitCode(2).errors()).contains("it had --id tuesday");

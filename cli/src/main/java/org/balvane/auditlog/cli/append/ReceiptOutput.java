@@ -1,5 +1,12 @@
 package org.balvane.auditlog.cli.append;
 
+import java.nio.file.attribute.FileTime;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.DirectoryStream;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -63,11 +70,53 @@ final class ReceiptOutput implements Closeable {
         if (isOtherAppend && id == null && Files.exists(files.getMarker())) {
             throw ResumeState.createMismatch("it had --id " + earlierId);
         }
+        Path backup = isOtherAppend && id != null ? findBackup(id) : null;
         prepareFiles(files, isOtherAppend ? StartMode.NEW : mode, errors);
+        if (backup != null) {
+            restoreBackup(backup, files);
+        }
         if (id != null && Files.notExists(files.getMarker())) {
             files.writeId(id);
         }
         return files;
+    }
+
+    /** Returns the backup of the newest append with {@code id}, or null. An interrupted move leaves its id there, and is refused. */
+    private @Nullable Path findBackup(String id) throws IOException {
+        Path target = file.toRealPath();
+        Pattern idName = Pattern.compile("(" + Pattern.quote(String.valueOf(target.getFileName())) + "\\.~[0-9]+~)"
+                + Pattern.quote(ResumeFiles.ID_SUFFIX));
+        NavigableMap<FileTime, Path> backupsByTime = new TreeMap<>();
+        try (DirectoryStream<Path> siblings = Files.newDirectoryStream(target.resolveSibling("."))) {
+            for (Path sibling : siblings) {
+                Matcher name = idName.matcher(String.valueOf(sibling.getFileName()));
+                if (name.matches() && id.equals(new ResumeFiles(target.resolveSibling(name.group(1))).readId())) {
+                    backupsByTime.put(Files.getLastModifiedTime(sibling), target.resolveSibling(name.group(1)));
+                }
+            }
+        }
+        if (backupsByTime.isEmpty()) {
+            return null;
+        }
+        Path backup = backupsByTime.lastEntry().getValue();
+        if (!Files.exists(backup) || !Files.exists(new ResumeFiles(backup).getMarker())) {
+            throw ResumeState.createMismatch("some of its files " + backup + "* are missing");
+        }
+        return backup;
+    }
+
+    /** Replaces this empty file by {@code backup}. The id moves last, so that {@link #findBackup} sees an interruption. */
+    private void restoreBackup(Path backup, ResumeFiles files) throws IOException {
+        FileChannel restored = openLocked(backup);
+        try (FileChannel _ = channel) {
+            channel = restored;
+            ResumeFiles backupFiles = new ResumeFiles(backup);
+            backupFiles.moveTo(files);
+            Path target = file.toRealPath();
+            Files.move(backup, target, StandardCopyOption.ATOMIC_MOVE);
+            AtomicFiles.syncDirectory(target.resolveSibling("."));
+            backupFiles.moveIdTo(files);
+        }
     }
 
     private void prepareFiles(ResumeFiles files, StartMode mode, PrintWriter errors) throws IOException {
@@ -136,6 +185,10 @@ final class ReceiptOutput implements Closeable {
         if (!isRegular) {
             return FileChannel.open(file, StandardOpenOption.APPEND);
         }
+        return openLocked(file);
+    }
+
+    private static FileChannel openLocked(Path file) throws IOException {
         FileChannel opened =
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         if (opened.tryLock() == null) {
@@ -153,6 +206,7 @@ final class ReceiptOutput implements Closeable {
                 .filter(Files::notExists)
                 .findFirst()
                 .orElseThrow();
+        files.moveIdTo(new ResumeFiles(backup));
         files.moveTo(new ResumeFiles(backup));
         Files.move(target, backup);
         AtomicFiles.syncDirectory(target.resolveSibling("."));

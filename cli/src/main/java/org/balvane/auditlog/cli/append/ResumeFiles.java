@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of a {@link ResumeState}, which lie beside {@code base}: a receipts file or a {@link PipeState}. */
 record ResumeFiles(Path base) {
+    static final String ID_SUFFIX = ".resume-id";
+
     /** The others count only beside the marker, so it is moved and deleted first. Only earlier releases wrote the last two. */
     private static final List<String> SUFFIXES = List.of(
-            ".resume", ".resume-input", ".resume-numberings", ".resume-id", ".resume-sample", ".resume-abandoned");
+            ".resume", ".resume-input", ".resume-numberings", ID_SUFFIX, ".resume-sample", ".resume-abandoned");
 
     Path getMarker() {
         return addSuffix(SUFFIXES.get(0));
@@ -33,7 +35,7 @@ record ResumeFiles(Path base) {
     @Nullable
     String readId() throws IOException {
         try {
-            return TextFiles.read(addSuffix(SUFFIXES.get(3))).toUtf8().strip();
+            return TextFiles.read(addSuffix(ID_SUFFIX)).toUtf8().strip();
         } catch (NoSuchFileException _) {
             return null;
         }
@@ -41,7 +43,7 @@ record ResumeFiles(Path base) {
 
     /** Must precede the marker. */
     void writeId(String id) throws IOException {
-        AtomicFiles.write(addSuffix(SUFFIXES.get(3)), id + "\n");
+        AtomicFiles.write(addSuffix(ID_SUFFIX), id + "\n");
     }
 
     /** Returns whether an append has submitted a record, and has not completed since. Release 0.2.0 kept no journal. */
@@ -55,8 +57,17 @@ record ResumeFiles(Path base) {
         }
     }
 
+    /** Moves all files but the id. */
     void moveTo(ResumeFiles target) throws IOException {
-        for (String suffix : SUFFIXES) {
+        moveFiles(SUFFIXES.stream().filter(suffix -> !suffix.equals(ID_SUFFIX)).toList(), target);
+    }
+
+    void moveIdTo(ResumeFiles target) throws IOException {
+        moveFiles(List.of(ID_SUFFIX), target);
+    }
+
+    private void moveFiles(List<String> suffixes, ResumeFiles target) throws IOException {
+        for (String suffix : suffixes) {
             if (Files.exists(addSuffix(suffix))) {
                 Files.move(addSuffix(suffix), target.addSuffix(suffix), StandardCopyOption.REPLACE_EXISTING);
             }
