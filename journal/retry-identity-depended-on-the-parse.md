@@ -14,6 +14,7 @@ retries a 422 or a second entry across two upgrades.
 | A part without an id, of a record with one | The record, the part's received bytes, and their count so far |
 
 A second tester found that the first fix depended on the order: an event with a stated server, and then without one, was saved twice. The former now also stores a row that only the latter looks up.
+A third showed that an event without a server then absorbed the equal events of *every* server. The first server to match it now stores that row too, and so claims it.
 
 Replacing the first row was rejected. The previous release could not read it after a rollback, a retry with other line ends would have become a 422, and the salts
 by which a pair recognizes entries derive from it.

@@ -14,7 +14,7 @@ import org.balvane.auditlog.format.Hash;
  * @param contentHash covers the routing keys and data of the request's entries, before sealing
  * @param earlierContentHash what release 0.2.0 stored for the same request, which covers one key of each record
  * @param fallbacks other identities under which the same record may have been taken. They are looked up, and never stored
- * @param aliases further identities that are stored with this one, for the fallbacks of others. They are never looked up
+ * @param aliases further identities that are stored with this one, for the fallbacks of others. Once one is stored, {@code fallbacks} no longer apply
  */
 public record Idempotency(
         Hash keyHash,

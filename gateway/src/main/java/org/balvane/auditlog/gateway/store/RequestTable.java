@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,14 +54,12 @@ final class RequestTable {
 
     @Nullable
     Row findRow(Idempotency idempotency) {
-        Row row = batchRows
-                .computeIfAbsent(idempotency.keyHash(), _ -> Optional.ofNullable(readRow(idempotency)))
-                .orElse(null);
+        Row row = findOwnRow(idempotency);
         if (row != null) {
             return row;
         }
-        for (Idempotency fallback : idempotency.fallbacks()) {
-            Row fallbackRow = findRow(fallback);
+        for (Idempotency fallback : listOpenFallbacks(idempotency, Set.of())) {
+            Row fallbackRow = findOwnRow(fallback);
             if (fallbackRow != null) {
                 return new Row(idempotency.contentHash(), fallbackRow.positions(), fallbackRow.createdMillis());
             }
@@ -68,13 +67,63 @@ final class RequestTable {
         return null;
     }
 
+    /**
+     * Returns whether {@code idempotency} will have no row once the identities with {@code plannedKeys} are added, and adds to them the
+     * keys that {@link #addRow} or {@link #claimRow} will store for it.
+     */
+    boolean planRow(Idempotency idempotency, Set<Hash> plannedKeys) {
+        if (hasKey(idempotency, plannedKeys)) {
+            return false;
+        }
+        boolean isNew = true;
+        for (Idempotency fallback : listOpenFallbacks(idempotency, plannedKeys)) {
+            isNew &= !hasKey(fallback, plannedKeys);
+        }
+        if (isNew || !idempotency.aliases().isEmpty()) {
+            plannedKeys.add(idempotency.keyHash());
+            idempotency.aliases().forEach(alias -> plannedKeys.add(alias.keyHash()));
+        }
+        return isNew;
+    }
+
+    /** A record that was stored without its server is the event of one server only. An alias shows that another has claimed it. */
+    private List<Idempotency> listOpenFallbacks(Idempotency idempotency, Set<Hash> plannedKeys) {
+        for (Idempotency alias : idempotency.aliases()) {
+            if (hasKey(alias, plannedKeys)) {
+                return List.of();
+            }
+        }
+        return idempotency.fallbacks();
+    }
+
+    private boolean hasKey(Idempotency idempotency, Set<Hash> plannedKeys) {
+        return plannedKeys.contains(idempotency.keyHash()) || findOwnRow(idempotency) != null;
+    }
+
+    private @Nullable Row findOwnRow(Idempotency idempotency) {
+        return batchRows
+                .computeIfAbsent(idempotency.keyHash(), _ -> Optional.ofNullable(readRow(idempotency)))
+                .orElse(null);
+    }
+
     void addRow(Database.Batch batch, Idempotency idempotency, List<Position> positions) {
-        Row row = new Row(idempotency.contentHash(), positions, System.currentTimeMillis());
+        putRow(batch, idempotency, positions, System.currentTimeMillis());
+    }
+
+    /** Must follow each use of {@code row}, the result of {@link #findRow}. */
+    void claimRow(Database.Batch batch, Idempotency idempotency, Row row) {
+        if (!idempotency.aliases().isEmpty() && findOwnRow(idempotency) == null) {
+            putRow(batch, idempotency, row.positions(), row.createdMillis());
+        }
+    }
+
+    private void putRow(Database.Batch batch, Idempotency idempotency, List<Position> positions, long createdMillis) {
+        Row row = new Row(idempotency.contentHash(), positions, createdMillis);
         batchRows.put(idempotency.keyHash(), Optional.of(row));
         batch.put(Table.REQUESTS, idempotency.keyHash().toBytes(), row.encode());
         for (Idempotency alias : idempotency.aliases()) {
-            if (findRow(alias) == null) {
-                addRow(batch, alias, positions);
+            if (findOwnRow(alias) == null) {
+                putRow(batch, alias, positions, createdMillis);
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.util.Objects;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -494,28 +495,22 @@ public final class Spool {
     private void collectNewEntries(List<Group> groups, Set<Hash> seenKeys, List<Entry> newEntries) throws SpoolRefusal {
         for (Group group : groups) {
             Idempotency idempotency = group.idempotency();
-            if (idempotency == null
-                    || (!wasTaken(idempotency)
-                            && idempotency.fallbacks().stream()
-                                    .map(Idempotency::keyHash)
-                                    .noneMatch(seenKeys::contains)
-                            && seenKeys.add(idempotency.keyHash()))) {
-                if (idempotency != null) {
-                    idempotency.aliases().forEach(alias -> seenKeys.add(alias.keyHash()));
-                }
+            if (idempotency != null) {
+                requireSameContent(idempotency);
+            }
+            if (idempotency == null || requests.planRow(idempotency, seenKeys)) {
                 newEntries.addAll(group.entries());
                 collectNewEntries(group.subgroups(), seenKeys, newEntries);
             }
         }
     }
 
-    private boolean wasTaken(Idempotency idempotency) throws SpoolRefusal {
+    private void requireSameContent(Idempotency idempotency) throws SpoolRefusal {
         RequestTable.Row row = requests.findRow(idempotency);
         if (row != null && !idempotency.hasContentHash(row.contentHash())) {
             throw new SpoolRefusal(
                     SpoolRefusal.Reason.KEY_REUSED, "the Idempotency-Key was used for other entries or routing keys");
         }
-        return row != null;
     }
 
     private RequestTable.@Nullable Row findRow(Group group) {
@@ -525,6 +520,7 @@ public final class Spool {
     private List<Position> addGroup(Database.Batch batch, Group group) {
         RequestTable.Row row = findRow(group);
         if (row != null) {
+            requests.claimRow(batch, Objects.requireNonNull(group.idempotency()), row);
             return row.positions();
         }
         List<Position> positions = new ArrayList<>(group.entries().size());

@@ -194,11 +194,13 @@ final class AppenderIT {
                 bundle.formatted("", fullUrl.replace("//a", "//b")),
                 event,
                 event.replace("'1'", "'2'"),
-                bundle.formatted(link, "").replace("'1'", "'2'"))) {
+                bundle.formatted(link, "").replace("'1'", "'2'"),
+ bundle.formatted(link.replace("//a", "//b"), "").replace("'1'", "'2'"),
+ bundle.formatted(link, "").replace("'1'", "'2'"))) {
             appendBatch(60, new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON), "/", body.replace('\'', '"'));
         }
 
-        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount + 3);
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount + 4);
     }
 
     @Test
