@@ -22,7 +22,7 @@ by which a pair recognizes entries derive from it.
 **Cost.** One more row, and one more hash of the body, for each keyed request, and two more for an event with an id and a server. The effect on throughput was not measured.
 
 **What remains.** A salt must cover the stored bytes, or one session would encrypt two contents under one key. So *another* store recognizes a retry only if it stores the same bytes.
-That tester showed it: an event that one gateway of a pair took alone is saved again if the other gets it in a Bundle with a `fullUrl`. One stored form for every event would end that, but would change the
+That tester showed it: an event that one gateway of a pair took alone is saved again if the other gets it in a Bundle with a `fullUrl`, and likewise in the opposite order. One stored form for every event would end that, but would change the
 bytes of ordinary events, which a pair on adjacent releases must agree on. `GatewayFailoverIT.standbyRecognizesAnEventThatThePrimaryHasStoredInAnotherForm` is expected to fail.
 
 **Tests.** `AppenderIT.recognizesARetryThatIsParsedDifferently` and `savesAnEventWithAnIdOncePerServerInAnyStoredForm`.
