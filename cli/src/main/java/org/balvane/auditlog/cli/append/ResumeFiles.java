@@ -16,8 +16,8 @@ record ResumeFiles(Path base) {
     static final String ID_SUFFIX = ".resume-id";
 
     /** The others count only beside the marker, so it is moved and deleted first. Only earlier releases wrote the last two. */
-    private static final List<String> SUFFIXES = List.of(
-            ".resume", ".resume-input", ".resume-numberings", ID_SUFFIX, ".resume-sample", ".resume-abandoned");
+    private static final List<String> SUFFIXES =
+            List.of(".resume", ".resume-input", ".resume-numberings", ID_SUFFIX, ".resume-sample", ".resume-abandoned");
 
     Path getMarker() {
         return addSuffix(SUFFIXES.get(0));

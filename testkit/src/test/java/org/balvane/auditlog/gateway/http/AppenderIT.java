@@ -195,8 +195,8 @@ final class AppenderIT {
                 event,
                 event.replace("'1'", "'2'"),
                 bundle.formatted(link, "").replace("'1'", "'2'"),
- bundle.formatted(link.replace("//a", "//b"), "").replace("'1'", "'2'"),
- bundle.formatted(link, "").replace("'1'", "'2'"))) {
+                bundle.formatted(link.replace("//a", "//b"), "").replace("'1'", "'2'"),
+                bundle.formatted(link, "").replace("'1'", "'2'"))) {
             appendBatch(60, new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON), "/", body.replace('\'', '"'));
         }
 
