@@ -20,6 +20,9 @@ The wait for a processor also counted as the caller's stall. A batch now keeps i
 
 The three shippers ran first, on a cold JVM, so the last row is no speed-up.
 
+A second tester (a model) found that the estimate refused ordinary callers: a gzip body reserved for ten times its length throughout its upload, so eight of twelve slow uploads of 2 MB got 429.
+The estimate now covers the bytes that are sent, and a compressed body waits for the rest after it has arrived.
+
 **Tests.** `MemoryBudgetTest` fails without the fix. `GatewayConnectionsIT` covers a large chunked body, and uploads that wait behind stalled ones. No test times the responses.
 
 **Cost.** Four batches of the largest size upload at a time, instead of sixteen, so four slow senders of those make other large requests wait. One request can exceed the budget by its own size.

@@ -252,8 +252,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         current.reservedBodyLength = contentLength > 0
                 ? contentLength
                 : Math.min(CHUNKED_GROWTH_FACTOR * current.reservedBodyLength, RequestBody.MAX_BYTES);
-        long estimatedBytes = RequestBody.estimateMemoryBytes(
-                current.reservedBodyLength, current.request.headers().contains(HttpHeaderNames.CONTENT_ENCODING));
+        long estimatedBytes = RequestBody.estimateMemoryBytes(current.reservedBodyLength);
         CompletableFuture<MemoryBudget.Reservation> step =
                 current.reservation.reserveStep(estimatedBytes - current.estimatedBytes);
         current.estimatedBytes = estimatedBytes;

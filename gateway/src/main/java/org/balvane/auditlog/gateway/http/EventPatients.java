@@ -21,6 +21,9 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * patient and has none of the subject's ids is another one. An accounting without subjects has no other patients.
  */
 final class EventPatients {
+    /** The object roles user, doctor, security user, security user group and provider. */
+    private static final List<String> STAFF_ROLES = List.of("6", "7", "11", "12", "15");
+
     private static final String PATIENT_TYPE = "Patient";
     /** The references of an agent or entity in STU3, R4 and R5. */
     private static final List<String> REFERENCE_PROPERTIES = List.of("who", "what", "reference");
@@ -147,15 +150,14 @@ final class EventPatients {
         };
     }
 
-    /** The code 1 is the role "patient" and the type "person". An entity that states no kind at all may be a patient too. */
+    /** The code 1 is the role "patient" and the type "person". A person that is no staff, and an entity of no stated kind, may be patients too. */
     private boolean mayBePatientEntity(JsonNode entity) {
         List<String> roles = listCodes(entity, "role");
         List<String> types = listCodes(entity, "type");
         if (roles.contains("1") || types.contains(PATIENT_TYPE)) {
             return true;
         }
-        return roles.isEmpty()
-                && (types.isEmpty() || types.contains("1"))
+        return (types.contains("1") ? roles.stream().noneMatch(STAFF_ROLES::contains) : types.isEmpty() && roles.isEmpty())
                 && !entity.has("query")
                 && Stream.of("what", "reference", "identifier", "name", "description")
                         .anyMatch(entity::has)
@@ -167,7 +169,7 @@ final class EventPatients {
     private String findType(JsonNode reference) {
         String url = getText(reference, "reference");
         String type = typesByUrl.getOrDefault(url, getText(reference, "type"));
-        return type.isEmpty() && !url.startsWith("#") && !url.startsWith("urn:uuid:")
+        return type.isEmpty() && !url.startsWith("#") && !url.startsWith("urn:")
                 ? url
                 : type.substring(type.lastIndexOf('/') + 1);
     }

@@ -18,9 +18,8 @@ final class RequestBody {
     /** The body, its records and their sealed forms are alive together. */
     private static final int COPY_COUNT = 3;
 
-    // Typical values, for the estimate of a request's memory.
+    // A typical value, for the estimate of a request's memory.
     private static final int RECORD_BYTES = 128;
-    private static final int COMPRESSION_RATIO = 10;
 
     private final MemoryBudget.Reservation reservation;
     private byte[] array = new byte[0];
@@ -39,11 +38,13 @@ final class RequestBody {
         maxCapacity = expectedLength > 0 ? (int) Math.min(expectedLength, MAX_BYTES) : MAX_BYTES;
     }
 
-    /** Estimates what a body of {@code length} bytes needs together with its entries. */
-    static long estimateMemoryBytes(long length, boolean isCompressed) {
-        long decompressedLength = isCompressed ? Math.min(COMPRESSION_RATIO * length, MAX_BYTES) : 0;
-        long entryCount = Math.min(Math.max(length, decompressedLength) / RECORD_BYTES, Batch.MAX_ENTRY_COUNT);
-        return COPY_COUNT * (length + decompressedLength) + entryCount * BatchBuilder.ENTRY_OVERHEAD_BYTES;
+    /**
+     * Estimates what a body of {@code length} bytes needs together with its entries. A compressed one waits for the rest once it has
+     * arrived, so that a slow upload holds memory only in proportion to its length.
+     */
+    static long estimateMemoryBytes(long length) {
+        long entryCount = Math.min(length / RECORD_BYTES, Batch.MAX_ENTRY_COUNT);
+        return COPY_COUNT * length + entryCount * BatchBuilder.ENTRY_OVERHEAD_BYTES;
     }
 
     int getLength() {

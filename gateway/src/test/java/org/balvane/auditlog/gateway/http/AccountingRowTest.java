@@ -31,6 +31,8 @@ final class AccountingRowTest {
                 ",{'what':{'display':'Roe','type':'Patient'}}]",
                 ",{'what':{'display':'Roe'}}]",
                 ",{'name':'Roe','type':{'code':'1'}}]",
+                ",{'name':'Roe','type':{'code':'1'},'role':{'code':'4'}}]",
+                ",{'what':{'reference':'urn:oid:1.2.3','display':'Roe'}}]",
                 ",{'name':'Roe','type':{'code':'Patient'}}]",
                 ",{'reference':{'display':'Roe'}}]",
                 ",{'what':{'identifier':{'value':'Roe-1'}}}]",

@@ -194,6 +194,17 @@ class GatewayConnectionsIT {
     }
 
     @Test
+    void reservesForACompressedUploadInProportionToItsLength() throws Exception {
+        int length = 2 << 20;
+        GatewayProcess.waitUntil("earlier requests are freed", () -> gateway.readMetric("request_bytes") < length);
+
+        send(formatAppend("slow", "Content-Encoding: gzip\r\nContent-Length: " + length, "x"));
+
+        GatewayProcess.waitUntil("the upload is admitted", () -> gateway.readMetric("request_bytes") > length);
+        assertThat(gateway.readMetric("request_bytes")).isLessThan(16.0 * length);
+    }
+
+    @Test
     void savesALargeChunkedBatch() throws Exception {
         String chunks = Integer.toHexString(LARGE_BATCH.length()) + "\r\n" + LARGE_BATCH + "\r\n0\r\n\r\n";
         String request = formatAppend(
