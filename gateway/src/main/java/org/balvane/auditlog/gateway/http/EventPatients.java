@@ -157,7 +157,9 @@ final class EventPatients {
         if (roles.contains("1") || types.contains(PATIENT_TYPE)) {
             return true;
         }
-        return (types.contains("1") ? roles.stream().noneMatch(STAFF_ROLES::contains) : types.isEmpty() && roles.isEmpty())
+        return (types.contains("1")
+                        ? roles.stream().noneMatch(STAFF_ROLES::contains)
+                        : types.isEmpty() && roles.isEmpty())
                 && !entity.has("query")
                 && Stream.of("what", "reference", "identifier", "name", "description")
                         .anyMatch(entity::has)
