@@ -13,7 +13,7 @@ final class SourcePool {
 
     SourcePool(Path root) throws IOException {
         for (String format : List.of("lines", "csvlog", "jsonlog")) {
-            for (int number = 0; number < (format.equals("lines") ? 36 : 6); number++) {
+            for (int number = 0; number < (format.equals("lines") ? 42 : 6); number++) {
                 unusedSources.add(createSource(root, format + "-" + number, format));
             }
         }
