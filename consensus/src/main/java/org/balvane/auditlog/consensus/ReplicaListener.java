@@ -24,6 +24,9 @@ public interface ReplicaListener {
      */
     default void onLostBranch(ConfigurationChain configurations) {}
 
+    /** Reports, once, that no peer supplies the blocks of a checkpoint beyond a recovery point. The host starts another replica, which lacks it. */
+    default void onUnavailableBranch() {}
+
     void onTermChange(TermChange change);
 
     void onWarning(Warning warning, int member, String detail);

@@ -21,7 +21,7 @@ public final class LostBranch {
                 .finishMove(chain, shard, List.of(CatalogRebuilder.getCatalogFile(dataDirectory)));
         if (target != null) {
             LOG.warn(
-                    "Moved the blocks that a disaster recovery has not kept to {}, which may be their only copy."
+                    "Moved the segments that reach beyond the point of a disaster recovery to {}, which may be the only copy of lost blocks."
                             + " The node catches up as after a lost disk",
                     target);
         }

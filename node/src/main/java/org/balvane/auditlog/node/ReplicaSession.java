@@ -501,6 +501,12 @@ final class ReplicaSession implements AutoCloseable {
         }
 
         @Override
+        public void onUnavailableBranch() {
+            LOG.warn("No peer supplies the blocks of a survivor's checkpoint beyond the recovery point; continuing without them");
+            host.fail(new LostBranchException());
+        }
+
+        @Override
         public void onTermChange(TermChange change) {
             context.metrics().recordTermChange(change);
             LOG.info(

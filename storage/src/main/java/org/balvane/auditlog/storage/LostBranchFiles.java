@@ -45,6 +45,7 @@ public final class LostBranchFiles {
                 moveFile(file);
             }
             for (Path file : layout.listOpenSegments().values()) {
+                retainBlocks(file);
                 moveFile(file);
             }
             moveSealedSegments(chain, new SegmentCatalog(disk, layout, chain.getOrigin(shard)));
@@ -60,6 +61,7 @@ public final class LostBranchFiles {
         for (SegmentRange last = catalog.findLastSealed();
                 last != null && !isRetained(chain, catalog, last);
                 last = catalog.findLastSealed()) {
+            retainBlocks(layout.getSegment(last));
             // The index moves last, so that an interrupted move reaches the same verdict.
             for (Path file : List.of(
                     layout.getSegment(last),
@@ -79,6 +81,13 @@ public final class LostBranchFiles {
                     .header());
         } catch (IndexFile.DamagedIndexException _) {
             return false;
+        }
+    }
+
+    /** A segment's blocks up to the recovery point may have no other copy, so history repair must still find them. */
+    private void retainBlocks(Path segment) throws IOException {
+        if (Disk.exists(segment)) {
+            disk.linkInto(layout.getRetainedDirectory(), segment);
         }
     }
 

@@ -30,6 +30,9 @@ public final class BranchSelector {
     /** A term without an election for this long has no quorum with the same checkpoint. */
     private static final long ELECTION_TIMEOUT_MILLIS = 5000;
 
+    /** A survivor's checkpoint may have no other holder, so a restart waits only this long for its next block. */
+    private static final long FETCH_TIMEOUT_MILLIS = 10_000;
+
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
@@ -45,6 +48,10 @@ public final class BranchSelector {
     private long votingTerm = -1;
 
     private long votingMillis;
+    /** The root's height, and when it last moved or lacked no block beyond a recovery point. */
+    private long fetchedHeight;
+
+    private long fetchedMillis;
     private boolean hasOrder;
     private boolean isLossReported;
 
@@ -72,6 +79,14 @@ public final class BranchSelector {
     }
 
     public void advance() {
+        if (!hasOrder || head.getHeight() <= tree.getRootHeight() || known.isRetained(head.getHeader())
+                || fetchedHeight != tree.getRootHeight()) {
+            fetchedHeight = tree.getRootHeight();
+            fetchedMillis = context.getTimeMillis();
+        } else if (context.getTimeMillis() - fetchedMillis >= FETCH_TIMEOUT_MILLIS && !isLossReported) {
+            isLossReported = true;
+            context.listener.onUnavailableBranch();
+        }
         if (context.isRecovered() && votingTerm != votes.getTerm()) {
             votingTerm = votes.getTerm();
             votingMillis = context.getTimeMillis();
@@ -121,7 +136,10 @@ public final class BranchSelector {
     public boolean admitRange(int sender, CertifiedRange range) {
         BlockHeader last = range.last().header();
         if (!known.isRetained(last)) {
-            return mayBeKept(last);
+            // Peers also pass on a checkpoint whose blocks they lack, which would return after every timeout.
+            Status status = statuses[sender];
+            boolean isHeld = !range.ancestors().isEmpty() || (status != null && status.committedHeight() >= last.height());
+            return mayBeKept(last, isHeld);
         }
         if (last.epoch() <= known.getEpoch()
                 && Stream.of(tree.getRoot().getHeader(), head.getHeader())
@@ -151,7 +169,7 @@ public final class BranchSelector {
     public boolean admitSnapshot(LedgerState snapshot) {
         addConfigurations(snapshot.getConfigurations());
         if (!known.isRetained(snapshot.getHeader())) {
-            return mayBeKept(snapshot.getHeader());
+            return mayBeKept(snapshot.getHeader(), true);
         }
         boolean isRootRetained = known.isRetained(tree.getRoot().getHeader());
         if (!isRootRetained) {
@@ -164,7 +182,7 @@ public final class BranchSelector {
      * A restart keeps the blocks beyond its point that its election builds on. A node takes others only while no election may rest on its vote,
      * and none that end the epoch, since either would split the quorum between two branches.
      */
-    private boolean mayBeKept(BlockHeader unconfirmed) {
+    private boolean mayBeKept(BlockHeader unconfirmed, boolean isHeldBySender) {
         if (unconfirmed.height() <= tree.getRootHeight()
                 && !unconfirmed.computeId().isAfter(tree.getRoot().getId())) {
             return true;
@@ -187,7 +205,7 @@ public final class BranchSelector {
                 unconfirmed.epoch() > context.getEpoch() || unconfirmed.handover() == Handover.CONFIGURATION;
         int waitingCount = selectPeers(status -> status.epoch() < recoveryEpoch).size() + (context.isVoter() ? 1 : 0);
         PrepareCertificate lock = votes.get().lock();
-        return !(hasOrder && leavesEpoch)
+        return !(hasOrder && (leavesEpoch || !isHeldBySender))
                 && (lock == null || lock.block().term() < restartTerm)
                 && head.getHeader().term() < restartTerm
                 && waitingCount >= context.getQuorum();

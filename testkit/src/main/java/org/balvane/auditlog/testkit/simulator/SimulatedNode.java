@@ -370,6 +370,14 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
         }
 
         @Override
+        public void onUnavailableBranch() {
+            schedule(0, () -> {
+                shard.crash(endpoint);
+                shard.start(endpoint);
+            });
+        }
+
+        @Override
         public void onTermChange(TermChange change) {
             shard.onTermChange(SimulatedNode.this, change);
         }

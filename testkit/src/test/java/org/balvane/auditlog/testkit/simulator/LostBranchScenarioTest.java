@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.consensus.message.RecoveryReply;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -62,6 +64,29 @@ class LostBranchScenarioTest {
         scenario.waitUntil(() -> scenario.getStatus(0).epoch() == 1);
         scenario.network.setFilter(null);
         assertOneBranch(scenario, 1);
+    }
+
+    @Test
+    void survivorThatCrashesBeforeItSendsItsBlocksDoesNotStopTheRestart() {
+        Scenario scenario = start(1);
+        DiskImage copy = scenario.shard.getDisk(0).copy();
+        scenario.runFor(5000);
+        long survivingHeight = scenario.shard.getNewestHeader().height() - 30;
+        restartFrom(scenario, copy);
+        scenario.shard.crash(4);
+        scenario.shard.start(6);
+        scenario.network.setFilter((sender, _, message) -> sender != 6 || message instanceof RecoveryReply);
+        scenario.waitUntil(() -> scenario.getStatus(0).certifiedHeight() > survivingHeight);
+
+        scenario.shard.crash(6);
+        scenario.shard.start(4);
+
+        SignedConfiguration order = scenario.simulation.getConsortium().getNewest().getSuccessors().getLast();
+        scenario.waitUntil(() -> {
+            // A real node reads its order again at each start.
+            scenario.shard.getNodes().forEach(node -> node.getReplica().restartShard(order));
+            return scenario.getStatus(0).epoch() == 1;
+        });
     }
 
     /** Member 5 holds the original branch, and member 6 that of the first restart, whose terms the second one must not repeat. */
