@@ -502,7 +502,8 @@ final class ReplicaSession implements AutoCloseable {
 
         @Override
         public void onUnavailableBranch() {
-            LOG.warn("No peer supplies the blocks of a survivor's checkpoint beyond the recovery point; continuing without them");
+            LOG.warn(
+                    "No peer supplies the blocks of a survivor's checkpoint beyond the recovery point; continuing without them");
             host.fail(new LostBranchException());
         }
 

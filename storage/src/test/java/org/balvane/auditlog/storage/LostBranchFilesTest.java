@@ -1,14 +1,16 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.TestCluster;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.Objects;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.balvane.auditlog.format.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class LostBranchFilesTest {
     @TempDir
     private Path directory;
@@ -24,6 +26,7 @@ class LostBranchFilesTest {
 
         assertThat(segment).doesNotExist();
         assertThat(List.of(target, layout.getRetainedDirectory()))
-                .allSatisfy(parent -> assertThat(parent.resolve(segment.getFileName())).hasContent("blocks"));
+                .allSatisfy(parent ->
+                        assertThat(parent.resolve(segment.getFileName())).hasContent("blocks"));
     }
 }

@@ -79,7 +79,9 @@ public final class BranchSelector {
     }
 
     public void advance() {
-        if (!hasOrder || head.getHeight() <= tree.getRootHeight() || known.isRetained(head.getHeader())
+        if (!hasOrder
+                || head.getHeight() <= tree.getRootHeight()
+                || known.isRetained(head.getHeader())
                 || fetchedHeight != tree.getRootHeight()) {
             fetchedHeight = tree.getRootHeight();
             fetchedMillis = context.getTimeMillis();
@@ -138,7 +140,8 @@ public final class BranchSelector {
         if (!known.isRetained(last)) {
             // Peers also pass on a checkpoint whose blocks they lack, which would return after every timeout.
             Status status = statuses[sender];
-            boolean isHeld = !range.ancestors().isEmpty() || (status != null && status.committedHeight() >= last.height());
+            boolean isHeld =
+                    !range.ancestors().isEmpty() || (status != null && status.committedHeight() >= last.height());
             return mayBeKept(last, isHeld);
         }
         if (last.epoch() <= known.getEpoch()

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.consensus.message.RecoveryReply;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -12,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.balvane.auditlog.consensus.message.RecoveryReply;
 import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockId;
@@ -19,6 +18,7 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.RecoveryPoint;
 import org.balvane.auditlog.format.SignedConfiguration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -81,7 +81,8 @@ class LostBranchScenarioTest {
         scenario.shard.crash(6);
         scenario.shard.start(4);
 
-        SignedConfiguration order = scenario.simulation.getConsortium().getNewest().getSuccessors().getLast();
+        SignedConfiguration order =
+                scenario.simulation.getConsortium().getNewest().getSuccessors().getLast();
         scenario.waitUntil(() -> {
             // A real node reads its order again at each start.
             scenario.shard.getNodes().forEach(node -> node.getReplica().restartShard(order));
