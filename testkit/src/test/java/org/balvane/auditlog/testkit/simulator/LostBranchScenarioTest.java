@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -81,13 +82,43 @@ class LostBranchScenarioTest {
         scenario.shard.crash(6);
         scenario.shard.start(4);
 
-        SignedConfiguration order =
-                scenario.simulation.getConsortium().getNewest().getSuccessors().getLast();
-        scenario.waitUntil(() -> {
-            // A real node reads its order again at each start.
-            scenario.shard.getNodes().forEach(node -> node.getReplica().restartShard(order));
-            return scenario.getStatus(0).epoch() == 1;
-        });
+        waitForRestart(scenario);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the disk of the lagging survivor")
+    void survivorThatLagsWithinKeptBlocksKeepsItsLog() {
+        Scenario scenario = start(1);
+        DiskImage copy = scenario.shard.getDisk(0).copy();
+        scenario.runFor(2000);
+        scenario.shard.crash(6);
+        scenario.runFor(20_000);
+        DiskImage newest = scenario.shard.getDisk(5).copy();
+        restartFrom(scenario, copy);
+        scenario.shard.replaceDisk(5, newest);
+        scenario.shard.start(5);
+        scenario.waitUntil(() -> scenario.getStatus(0).epoch() == 1);
+        DiskImage lagging = scenario.shard.getDisk(6);
+        assertThat(scenario.shard.getDisk(5)).isSameAs(newest);
+
+        scenario.shard.start(6);
+
+        assertOneBranch(scenario, 1);
+        assertThat(scenario.shard.getDisk(6)).as("the disk of the lagging survivor").isSameAs(lagging);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the condition holds within")
+    void survivorThatWithholdsItsBlocksDoesNotStopTheRestart() {
+        Scenario scenario = start(1);
+        DiskImage copy = scenario.shard.getDisk(0).copy();
+        scenario.runFor(5000);
+        scenario.network.setFilter((sender, _, message) -> sender != 6 || message instanceof RecoveryReply);
+
+        restartFrom(scenario, copy);
+        scenario.shard.start(6);
+
+        waitForRestart(scenario);
     }
 
     /** Member 5 holds the original branch, and member 6 that of the first restart, whose terms the second one must not repeat. */
@@ -133,6 +164,16 @@ class LostBranchScenarioTest {
             scenario.shard.start(member);
             scenario.shard.getNode(member).getReplica().restartShard(order);
         }
+    }
+
+    private static void waitForRestart(Scenario scenario) {
+        SignedConfiguration order =
+                scenario.simulation.getConsortium().getNewest().getSuccessors().getLast();
+        scenario.waitUntil(() -> {
+            // A real node reads its order again at each start.
+            MemberSet.ofAll(5).forEach(member -> scenario.shard.getNode(member).getReplica().restartShard(order));
+            return scenario.getStatus(0).epoch() == 1;
+        });
     }
 
     private static void assertOneBranch(Scenario scenario, int epoch) {
