@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import org.balvane.auditlog.consensus.message.RecoveryReply;
 import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.RecoveryPoint;
@@ -104,7 +104,9 @@ class LostBranchScenarioTest {
         scenario.shard.start(6);
 
         assertOneBranch(scenario, 1);
-        assertThat(scenario.shard.getDisk(6)).as("the disk of the lagging survivor").isSameAs(lagging);
+        assertThat(scenario.shard.getDisk(6))
+                .as("the disk of the lagging survivor")
+                .isSameAs(lagging);
     }
 
     @Test
@@ -171,7 +173,9 @@ class LostBranchScenarioTest {
                 scenario.simulation.getConsortium().getNewest().getSuccessors().getLast();
         scenario.waitUntil(() -> {
             // A real node reads its order again at each start.
-            MemberSet.ofAll(5).forEach(member -> scenario.shard.getNode(member).getReplica().restartShard(order));
+            MemberSet.ofAll(5)
+                    .forEach(member ->
+                            scenario.shard.getNode(member).getReplica().restartShard(order));
             return scenario.getStatus(0).epoch() == 1;
         });
     }
