@@ -15,3 +15,8 @@ the causes below were read from the code unless they say otherwise.
 `narrowFollowersThatNoQuorumNeedsKeepTheirP99` now passes all its 32 seeds, and is no longer an expected failure. Which change ended it was not traced, and no other seeds ran.
 
 The random campaign has no resource model, so it draws no such bursts. The fault schedules cannot add loss to single members yet.
+
+## Lasting loss of 10%
+
+An independent tester (a model) ran four members at 1.2 MB/s with 10% loss on all links. In three runs 27 to 44% of the appends were refused, against 70% in one run of release 0.5.0, and no term ended.
+The cause was read and not traced: `RandomLossDetector` needs about 180 packets within six rounds at the lowered rate, and a failed test marks the node as saturated, which turns the added parity off.

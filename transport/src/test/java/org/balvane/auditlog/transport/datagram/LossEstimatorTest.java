@@ -58,6 +58,16 @@ class LossEstimatorTest {
         }
     }
 
+    @Test
+    void reportsCongestionOfAnUnsaturatedLinkAboveAQuarterOfLoss() {
+        for (int i = 0; i < 6; i++) {
+            assertThat(recordSample(96)).isTrue();
+        }
+        assertThat(recordSample(104)).isTrue();
+        assertThat(recordSample(104)).isTrue();
+        assertThat(recordSample(104)).isFalse();
+    }
+
     private boolean recordSample(int lostCount) {
         sentCount += SAMPLE_SIZE;
         receivedCount += SAMPLE_SIZE - lostCount;
