@@ -34,6 +34,28 @@ class LossBurstScenarioTest {
         runBursts(4, 0, 6000, 0.5);
     }
 
+    @Test
+    @ExpectedFailure(message = "entries older than")
+    void lastingLossOfATenthLeavesNoBacklog() {
+        Settings settings = new Settings(1, 4);
+        settings.resources = new ResourceProfile(SweepCase.FAST_LINK_MEGABITS, 100, 70, 0.1, 1);
+        settings.producerCount = 0;
+        settings.properties = EnumSet.of(Property.P3_AGREEMENT);
+        Simulation simulation = new Simulation(settings);
+        simulation.runFor(3000);
+        SimulatedShard shard = simulation.getShards().getFirst();
+        OfferedLoad load = new OfferedLoad(simulation, 0.92, 1200);
+        shard.addObserver(new Recorder(simulation.getShards(), load, MemberSet.EMPTY));
+        load.setEntriesPerSecond(1200, MemberSet.ofAll(4));
+
+        for (int second = 0; second < 60; second++) {
+            simulation.runFor(1000);
+            assertThat(load.countPendingEntries(shard.getTimeMillis() - 2000))
+                    .as("entries older than 2000 ms after %d s", second)
+                    .isZero();
+        }
+    }
+
     private static void runBursts(int memberCount, int followerCount, int entriesPerSecond, double extraLossRate) {
         Settings settings = new Settings(1, memberCount);
         settings.resources = new ResourceProfile(SweepCase.FAST_LINK_MEGABITS, 100, 70, 0.02, 1);
