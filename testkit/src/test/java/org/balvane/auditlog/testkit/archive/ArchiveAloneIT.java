@@ -26,7 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Sealed entries of several members on real nodes, found and proved while the nodes prune and after the cluster is deleted. */
 final class ArchiveAloneIT {
-    private static final String PATIENT = "Patient/7";
+    /** Three members append under this key, so it names its server. */
+    private static final String PATIENT = "https://mpi.example/Patient/7";
     private static final int SEALING_MEMBER_COUNT = 3;
 
     private final List<String> expectedEntries = new ArrayList<>();
