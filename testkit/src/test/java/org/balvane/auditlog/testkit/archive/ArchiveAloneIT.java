@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class ArchiveAloneIT {
     /** Three members append under this key, so it names its server. */
     private static final String PATIENT = "https://mpi.example/Patient/7";
+
     private static final int SEALING_MEMBER_COUNT = 3;
 
     private final List<String> expectedEntries = new ArrayList<>();
