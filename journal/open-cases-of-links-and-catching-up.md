@@ -12,7 +12,7 @@ the causes below were read from the code unless they say otherwise.
 | A new leader whose delay rises by 60 ms is deposed | `SaturationSweepTest` | `DelayStepDetector` needs a step of 100 ms, and `RandomLossDetector` needs loss. A shorter step takes four rounds of decreases to count as external, and the rate then returns only to the deliveries | Undo the decreases when the delay is level after the first one |
 | A quorum that needs five narrow links misses P8 | `BareQuorumScenarioTest` | The request window again opens only on an idle downlink ([the trace](restarts-under-load.md)). `leaderWhoseLinkAloneLimitsAFastShardIsReplaced`, for which that change was reverted, passes beside the fix of loss bursts; why it failed is still untraced | Let a snapshot cancel the replies that are under way |
 
-`narrowFollowersThatNoQuorumNeedsKeepTheirP99` now passes all its 32 seeds, and is no longer an expected failure. Which change ended it was not traced, and no other seeds ran.
+`narrowFollowersThatNoQuorumNeedsKeepTheirP99` was briefly taken for fixed, but it had only begun to fail first on its throughput. Of its 32 seeds, 21 pass now and 18 in release 0.5.0. It stays an expected failure, and now runs all seeds.
 
 The random campaign has no resource model, so it draws no such bursts. The fault schedules cannot add loss to single members yet.
 

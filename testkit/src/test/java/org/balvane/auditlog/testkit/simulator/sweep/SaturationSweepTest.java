@@ -77,9 +77,12 @@ final class SaturationSweepTest {
     }
 
     @Test
+    @ExpectedFailure(message = "light-p99")
     void narrowFollowersThatNoQuorumNeedsKeepTheirP99() {
-        LongStream.rangeClosed(17, 48)
-                .forEach(seed -> assertNoFailure(new SweepCase(Variant.FOLLOWERS, 7, 50, 70, 0.1, 50, 1.2, 1, seed)));
+        assertThat(LongStream.rangeClosed(17, 48)
+                        .mapToObj(seed -> new SweepCase(Variant.FOLLOWERS, 7, 50, 70, 0.1, 50, 1.2, 1, seed))
+                        .flatMap(parameters -> SweepRun.runCase(parameters, createShortRun(12)).findFailures().stream()))
+                .isEmpty();
     }
 
     @Test
