@@ -81,7 +81,8 @@ final class SaturationSweepTest {
     void narrowFollowersThatNoQuorumNeedsKeepTheirP99() {
         assertThat(LongStream.rangeClosed(17, 48)
                         .mapToObj(seed -> new SweepCase(Variant.FOLLOWERS, 7, 50, 70, 0.1, 50, 1.2, 1, seed))
-                        .flatMap(parameters -> SweepRun.runCase(parameters, createShortRun(12)).findFailures().stream()))
+                        .flatMap(
+                                parameters -> SweepRun.runCase(parameters, createShortRun(12)).findFailures().stream()))
                 .isEmpty();
     }
 
